@@ -23,14 +23,14 @@ var sharedPackages = []string{
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
 var nodeLayers = [][]string{
 	{"internal/node/server"},
-	{"internal/node/gateway", "internal/consumer/push"},
+	{"internal/node/gateway", "internal/consumer/push", "internal/node/raftobserver"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
 	{"internal/consumer/group"},
 	{"internal/consumer/metadata"},
 	{"internal/replication/shard"},
 	{"internal/replication/historysync", "internal/replication/multiraft", "internal/replication/operation"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
-	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership"},
+	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership", "internal/replication/multiraft/observer"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
 	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
@@ -77,4 +77,14 @@ func TestClientHasNoServerDependency(t *testing.T) {
 func TestTreeIsIndependent(t *testing.T) {
 	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/byteprefix", "internal/base/invariants"})
 	assert.NotContains(t, listDependencies(t, "tree"), "net")
+}
+
+func TestRaftDependsOnNoPolicyOfTheNode(t *testing.T) {
+	for _, dependency := range listDependencies(t, "internal/replication/multiraft") {
+		assert.NotContains(t, dependency, "./internal/node/")
+	}
+}
+
+func TestMembershipHasNoIO(t *testing.T) {
+	assertOnlyImports(t, "internal/replication/multiraft/membership", []string{"internal/base/invariants"})
 }

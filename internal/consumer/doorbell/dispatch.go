@@ -44,7 +44,7 @@ func (r *Relay) runDispatcher() {
 	poll := time.NewTimer(pollInterval)
 	poll.Stop()
 	defer poll.Stop()
-	var pacer admission.Pacer
+	var pacer wait.Pacer
 	for {
 		select {
 		case <-r.ctx.Done():

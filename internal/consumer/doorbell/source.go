@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -73,7 +72,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 	heartbeat := time.NewTimer(time.Hour)
 	heartbeat.Stop()
 	defer heartbeat.Stop()
-	var pacer admission.Pacer
+	var pacer wait.Pacer
 	for {
 		var confirmationPoll <-chan time.Time
 		if slices.ContainsFunc(s.progress, sourceProgress.isUnconfirmed) {

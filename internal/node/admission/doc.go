@@ -10,5 +10,5 @@
 //
 // A Budget bounds the memory that the node holds for its clients.
 //
-// Controller and Pacer read no clock and start no goroutine, so simulations drive them directly.
+// Controller reads no clock and starts no goroutine, so simulations drive it directly.
 package admission

@@ -140,7 +140,7 @@ func (s *Scheduler) startWorker(priority Priority) {
 }
 
 func (s *Scheduler) runWorker(priority Priority) {
-	var pacer Pacer
+	var pacer wait.Pacer
 	p := &s.pools[priority]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -160,7 +160,7 @@ func (s *Scheduler) runWorker(priority Priority) {
 		if priority == Bulk {
 			// The worker stays occupied for the deferred cost, and for the fraction of a core that it lacks.
 			occupancy := time.Duration(float64(min(elapsed, samplePeriod)+deferredCost) * workerLimit / coreLimit)
-			if delay := pacer.AddCost(time.Now(), max(occupancy-elapsed, 0), TimerBurst); delay >= TimerBurst {
+			if delay := pacer.AddCost(time.Now(), max(occupancy-elapsed, 0), wait.TimerBurst); delay >= wait.TimerBurst {
 				wait.Sleep(s.lifetime, delay)
 			}
 		}

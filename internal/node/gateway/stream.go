@@ -121,7 +121,7 @@ func (g *Gateway) runStream(ctx context.Context, sink streamSink, limitBytes int
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	outbox := &outbox{account: sink.account, limitBytes: limitBytes, hasOutput: make(chan struct{}, 1), isFree: make(chan struct{}, 1), startedAt: time.Now(), heartbeatAt: time.Now()}
-	var pacer admission.Pacer
+	var pacer wait.Pacer
 	produced := make(chan error, 1)
 	go func() { produced <- produce(ctx, outbox) }()
 	for {

@@ -90,8 +90,9 @@ func (m *meter) endPeriod(now time.Duration) time.Duration {
 
 // Operation is a use of a resource that has not ended.
 type Operation struct {
-	meter     *meter
-	slot      *atomic.Int64
+	monitor   *Monitor
+	resource  Resource
+	slot      int
 	startedAt time.Time
 }
 
@@ -100,12 +101,28 @@ func (m *Monitor) Begin(resource Resource, now time.Time) Operation {
 	if m == nil {
 		return Operation{}
 	}
-	operation := Operation{meter: &m.meters[resource], startedAt: now}
-	slot := &operation.meter.startTimes[operation.meter.operationCount.Add(1)%operationSlotCount]
-	if slot.CompareAndSwap(0, int64(m.convertTime(now))) {
-		operation.slot = slot
+	return Operation{m, resource, m.AcquireSlot(resource, now), now}
+}
+
+// noSlot is the slot of an operation whose wait is not visible before its end.
+const noSlot = -1
+
+// AcquireSlot is Begin for a caller that keeps the start time itself, and passes slot to ReleaseSlot once.
+func (m *Monitor) AcquireSlot(resource Resource, now time.Time) (slot int) {
+	meter := &m.meters[resource]
+	slot = int(meter.operationCount.Add(1) % operationSlotCount)
+	if !meter.startTimes[slot].CompareAndSwap(0, int64(m.convertTime(now))) {
+		return noSlot
 	}
-	return operation
+	return slot
+}
+
+// ReleaseSlot ends an operation that has taken duration.
+func (m *Monitor) ReleaseSlot(resource Resource, slot int, duration time.Duration) {
+	if slot != noSlot {
+		m.meters[resource].startTimes[slot].Store(0)
+	}
+	m.meters[resource].observe(duration)
 }
 
 // GetLongestWait returns the age of the oldest operation of resource that has not ended, or 0. It takes no lock.
@@ -120,11 +137,8 @@ func (m *Monitor) GetLongestWait(resource Resource, now time.Time) (longest time
 
 // End must be called once.
 func (o Operation) End(now time.Time) {
-	if o.slot != nil {
-		o.slot.Store(0)
-	}
-	if o.meter != nil {
-		o.meter.observe(now.Sub(o.startedAt))
+	if o.monitor != nil {
+		o.monitor.ReleaseSlot(o.resource, o.slot, now.Sub(o.startedAt))
 	}
 }
 

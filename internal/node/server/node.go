@@ -25,6 +25,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
+	"github.com/fourwinds-freight/rootdiff/internal/node/raftobserver"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -304,8 +305,8 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter bool) multiraft.Config {
 	return multiraft.Config{
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
-		Health:    n.health,
-		Admission: &n.admission, Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
+		Health: raftobserver.Health{Monitor: n.health, Transport: n.transport}, Load: raftobserver.Load{Controller: &n.admission},
+		Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
 		IsDiskExhausted: n.isDiskBlocked,
 	}
 }

@@ -1,88 +1,70 @@
 package multiraft
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
-// healthReport concerns two nodes. It is addressed like the heartbeat that it accompanies.
-type healthReport struct{ health.Report }
+// healthProbe has a payload of Config.Health, and concerns two nodes. It is addressed like the heartbeat that it accompanies.
+type healthProbe []byte
 
-func (*healthReport) getKind() messageKind { return kindHealth }
+func (healthProbe) getKind() messageKind { return kindHealth }
 
-func (m *healthReport) appendTo(buffer []byte) []byte {
-	buffer = wire.AppendUvarints(buffer, encodeBool(m.IsReply), encodeBool(m.IsUnhealthy), encodeBool(m.HasStall), uint64(m.SentAt), uint64(m.LinkDelay))
-	for _, delay := range m.Delays {
-		buffer = wire.AppendUvarints(buffer, uint64(delay))
-	}
-	return buffer
-}
-
-func readHealthReport(decoder *wire.Decoder) *healthReport {
-	readDuration := func() time.Duration { return time.Duration(min(decoder.ReadUvarint(), math.MaxInt64/8)) }
-	m := new(healthReport)
-	m.IsReply, m.IsUnhealthy, m.HasStall, m.SentAt, m.LinkDelay = readBool(decoder), readBool(decoder), readBool(decoder), readDuration(), readDuration()
-	for index := range m.Delays {
-		m.Delays[index] = readDuration()
-	}
-	return m
-}
+func (m healthProbe) appendTo(buffer []byte) []byte { return wire.AppendBytes(buffer, m) }
 
 // sendHealthProbe follows a heartbeat to a peer. Each node gets one per heartbeat interval, for all its groups.
 func (r *replica) sendHealthProbe(to ReplicaID) {
 	host := r.worker.host
-	if host.config.Health == nil {
-		return
-	}
-	if probe, isDue := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); isDue {
-		r.send(to, &healthReport{probe})
-		if host.config.Transport.HasSentLargeBatch(to.GetNodeID()) {
-			host.config.Health.ObserveLargeMessage(to.GetNodeID(), host.convertTimestamp(r.worker.now))
-		}
-		// The probes are small, so they cross a link that loses only large packets.
-		if stallTime := host.config.Transport.GetBulkStatus(to.GetNodeID()).StallTime; stallTime > 0 {
-			host.config.Health.ObserveStall(to.GetNodeID(), host.convertTimestamp(r.worker.now), stallTime)
-		}
+	if probe := host.config.Health.CreateProbe(to.GetNodeID(), host.convertTimestamp(r.worker.now), tickInterval); probe != nil {
+		r.send(to, healthProbe(probe))
 	}
 }
 
-// takeHealthReports handles the reports among the messages from a node, and returns the other messages. It runs on
+// takeHealthProbes handles the probes among the messages from a node, and returns the other messages. It runs on
 // the transport's goroutine, so that a node whose workers are blocked still has its peers' figures.
-func (h *Host) takeHealthReports(from NodeID, messages []message) []message {
+func (h *Host) takeHealthProbes(from NodeID, messages []message) []message {
 	return slices.DeleteFunc(messages, func(m message) bool {
-		report, isHealth := m.body.(*healthReport)
-		if !isHealth || h.config.Health == nil {
-			return isHealth
+		probe, isProbe := m.body.(healthProbe)
+		if !isProbe {
+			return false
 		}
-		if reply, hasReply := h.config.Health.HandleReport(from, h.scheduler.getTime(), report.Report); hasReply {
-			h.config.Transport.Send(from, transport.Control, appendMessage(nil, message{group: m.group, from: m.to, to: m.from, body: &healthReport{reply}}))
+		if reply := h.config.Health.HandleProbe(from, h.scheduler.getTime(), probe); reply != nil {
+			h.config.Transport.Send(from, transport.Control, appendMessage(nil, message{group: m.group, from: m.to, to: m.from, body: healthProbe(reply)}))
 		}
 		return true
 	})
 }
 
-// beginOperation starts a use of resource in this round.
-func (w *worker) beginOperation(resource health.Resource) health.Operation {
-	return w.host.config.Health.Begin(resource, w.host.convertTimestamp(w.now))
+// operation is a pass through a stage that has not ended.
+type operation struct {
+	stage     observer.Stage
+	token     int
+	startedAt timestamp
+}
+
+func (w *worker) beginOperation(stage observer.Stage, now timestamp) operation {
+	return operation{stage, w.host.config.Health.BeginStage(stage, w.host.convertTimestamp(now)), now}
 }
 
 // beginRound records how late the round starts, and returns the round as an operation: a read of the log can block it.
-func (w *worker) beginRound() health.Operation {
-	now, monitor := w.host.getTimestamp(), w.host.config.Health
+func (w *worker) beginRound() operation {
+	now := w.host.getTimestamp()
 	if len(w.replicas) > 0 && w.nextTickAt != 0 {
 		lateness := time.Duration(now - max(w.nextTickAt, w.deferredUntil))
-		monitor.Observe(health.Process, lateness)
+		w.host.config.Health.ObserveLateness(lateness)
 		w.recordLateness(now, lateness)
 	}
-	return monitor.Begin(health.Process, w.host.convertTimestamp(now))
+	return w.beginOperation(observer.RoundStage, now)
 }
 
-func (w *worker) endOperation(operation health.Operation) { operation.End(w.host.scheduler.getTime()) }
+// endOperation may run on any goroutine.
+func (w *worker) endOperation(o operation) {
+	w.host.config.Health.EndStage(o.stage, o.token, time.Duration(w.host.getTimestamp()-o.startedAt))
+}
 
 // isWithdrawing reports whether the node gives its leaderships away: it is draining or unhealthy.
 func (w *worker) isWithdrawing() bool {

@@ -47,7 +47,7 @@ var halfDeadFaults = map[string]halfDeadFault{
 	}},
 	"stalled read": {"reading a file", func(s *simulator, node *simulatedNode, duration time.Duration) {
 		if p := node.process; p != nil {
-			operation := p.host.config.Health.Begin(health.Files, p.getTime())
+			operation := p.monitor.Begin(health.Files, p.getTime())
 			s.schedule(duration, func() { operation.End(p.getTime()) })
 		}
 	}},
@@ -80,7 +80,7 @@ func newHealthSimulatorWithSeed(t *testing.T, seed uint64, nodeCount int) *simul
 
 func (s *simulator) listProblems() (problems []string) {
 	for _, node := range s.nodes {
-		problems = append(problems, node.process.host.config.Health.GetProblem())
+		problems = append(problems, node.process.monitor.GetProblem())
 	}
 	return problems
 }
@@ -138,7 +138,7 @@ func TestUniformlySlowClusterMovesNothing(t *testing.T) {
 func TestNodeWithBlockedWorkersStaysUnhealthy(t *testing.T) {
 	s := newHealthSimulator(t, 3)
 	p := s.getNode(1).process
-	monitor := p.host.config.Health
+	monitor := p.monitor
 	monitor.Begin(health.Process, p.getTime())
 	p.areWorkersBlocked = true
 	for second := range 20 {

@@ -15,8 +15,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -37,11 +36,11 @@ type Config struct {
 	// PreserveEntries may be nil. It precedes Machines.Retire, with the machine closed, and returns once discarding log
 	// loses no version, or ctx has ended. In that case, or after a crash, the next start calls it again.
 	PreserveEntries func(ctx context.Context, log RemovedLog)
-	// Admission receives the queueing delays, and sets the batch window. It may be nil.
-	Admission *admission.Controller
+	// Load receives the queueing delays, and sets the batch window. It may be nil.
+	Load observer.Load
 	// Health receives the delays and the peers' reports. While it has a problem, the node gives its leaderships
 	// away. It may be nil.
-	Health *health.Monitor
+	Health observer.Health
 	Logger *slog.Logger
 	// OnFatal is called at most once, on its own goroutine, when the node can no
 	// longer acknowledge writes. Every replica has then stopped or is stopping.
@@ -119,6 +118,7 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 		return nil, fmt.Errorf("node ID %d is outside [1, %d]", config.NodeID, MaxNodeID)
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
+	config.Load, config.Health = cmp.Or[observer.Load](config.Load, observer.Idle{}), cmp.Or[observer.Health](config.Health, observer.Idle{})
 	config.MaxLogBytes = cmp.Or(config.MaxLogBytes, failpoint.SelectLimit[int64](defaultMaxLogBytes, 3<<20))
 	h := &Host{config: config, scheduler: scheduler, startTime: scheduler.getTime()}
 	h.groups.Store(&map[GroupID]*Group{})

@@ -10,8 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
 
 // machineQueue runs one group's state machine calls in order, off the worker.
@@ -266,7 +265,7 @@ func (r *replica) applyEntries(m *pb.Message) {
 	// The worker needs the result only to return flow-control credit, which can wait for its next round.
 	isUrgent := !r.worker.isBatching() || sizeBytes > maxDeferredApplyBytes || r.commitIndex > r.machineIndex
 	r.slot.queue.isBackground.Store(r.leadership == nil && r.worker.isBatching())
-	w, handle, startedAt, operation := r.worker, r.machine, r.worker.now, r.worker.beginOperation(health.Apply)
+	w, handle, startedAt, operation := r.worker, r.machine, r.worker.now, r.worker.beginOperation(observer.ApplyStage, r.worker.now)
 	r.slot.queue.push(func() {
 		if len(entries) > 0 && !handle.isFailed {
 			r.callApply(handle, entries)
@@ -275,7 +274,7 @@ func (r *replica) applyEntries(m *pb.Message) {
 		appliedAt := w.host.getTimestamp()
 		w.postEvent(func() {
 			r.appliedAt = appliedAt
-			w.observeStage(admission.ApplyStage, &w.applyBaseline, startedAt, appliedAt)
+			w.observeStage(observer.ApplyStage, &w.applyBaseline, startedAt, appliedAt)
 			finish()
 		}, isUrgent)
 	})

@@ -337,7 +337,7 @@ func readMessage(d *wire.Decoder) message {
 	case kindCreateReply:
 		m.body = &createReply{d.ReadUvarint()}
 	case kindHealth:
-		m.body = readHealthReport(d)
+		m.body = healthProbe(d.ReadBytes())
 	default:
 		d.Fail()
 	}

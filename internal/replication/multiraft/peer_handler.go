@@ -25,7 +25,7 @@ func (h peerHandler) HandleMessages(from NodeID, packets [][]byte) {
 			h.config.Logger.Error("dropping a malformed packet", "peer", from, "error", err)
 			continue
 		}
-		messages = h.takeHealthReports(from, messages)
+		messages = h.takeHealthProbes(from, messages)
 		for _, w := range h.workers {
 			w.postMessages(from, messages)
 		}

@@ -8,14 +8,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
 
-// A round that takes k proposals delays the worker's next by the admission interval of k messages and the
+// A round that takes k proposals delays the worker's next by the Config.Load interval of k messages and the
 // round itself. Short delays go through a token bucket, so a quiet node adds none. Longer ones end on a grid, so
 // that workers and nodes share fsyncs and packets, and each busy group then proposes once per window.
-var proposalCadence = admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
-
 const (
 	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
 	// which cost much more than a further proposal in the same round.
@@ -32,7 +30,7 @@ const noDeadline = timestamp(math.MaxInt64)
 
 // proposalState is the part of a worker that paces proposals.
 type proposalState struct {
-	pacer          admission.Pacer
+	pacer          wait.Pacer
 	nextProposalAt timestamp
 	// batchingUntil is in the future while proposal rounds run on a grid.
 	batchingUntil timestamp
@@ -148,13 +146,13 @@ func (w *worker) collectProposals() {
 
 func (w *worker) delayNextProposals(proposalCount int) {
 	now := w.host.convertTimestamp(w.now)
-	interval := w.host.config.Admission.GetInterval(now, proposalCadence, roundMessageCount+proposalCount*len(w.host.workers))
+	interval := w.host.config.Load.GetRoundInterval(now, roundMessageCount+proposalCount*len(w.host.workers))
 	var window time.Duration // The grid that is nearest to interval by ratio.
 	for next := minBatchWindow; next*7/10 <= interval; next *= 2 {
 		window = next
 	}
 	if window == 0 {
-		window = w.pacer.AddCost(now, interval, admission.TimerBurst)
+		window = w.pacer.AddCost(now, interval, wait.TimerBurst)
 		w.nextProposalAt = w.now + timestamp(window)
 	} else {
 		w.nextProposalAt = getNextMultiple(w.now, window)
@@ -164,9 +162,9 @@ func (w *worker) delayNextProposals(proposalCount int) {
 }
 
 // observeStage reports one pass through stage whose path has baseline.
-func (w *worker) observeStage(stage admission.Stage, baseline *wait.Baseline, startedAt, endedAt timestamp) {
+func (w *worker) observeStage(stage observer.Stage, baseline *wait.Baseline, startedAt, endedAt timestamp) {
 	queueingDelay := baseline.Observe(time.Duration(w.now), time.Duration(endedAt-startedAt))
-	w.host.config.Admission.Observe(w.host.convertTimestamp(w.now), stage, queueingDelay)
+	w.host.config.Load.ObserveQueueing(w.host.convertTimestamp(w.now), stage, queueingDelay)
 }
 
 // takeProposal asks a woken machine for a proposal, and returns its size, or 0 if it had none.
@@ -244,7 +242,7 @@ func (r *replica) releaseProposals() {
 	count := 0
 	for ; count < l.dispatchedCount && l.proposals[count].index <= r.appliedIndex; count++ {
 		l.unappliedBytes -= l.proposals[count].sizeBytes
-		r.worker.observeStage(admission.CommitStage, &l.commitBaseline, l.proposals[count].proposedAt, max(r.appliedAt, l.proposals[count].proposedAt))
+		r.worker.observeStage(observer.CommitStage, &l.commitBaseline, l.proposals[count].proposedAt, max(r.appliedAt, l.proposals[count].proposedAt))
 	}
 	l.proposals = slices.Delete(l.proposals, 0, count)
 	l.dispatchedCount -= count

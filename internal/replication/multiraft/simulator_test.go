@@ -21,6 +21,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/node/raftobserver"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -119,6 +120,7 @@ type simulatedProcess struct {
 	node              *simulatedNode
 	host              *Host
 	log               *raftlog.Log
+	monitor           *health.Monitor
 	deadlines         map[*worker]time.Duration
 	isSyncPending     bool
 	areWorkersBlocked bool
@@ -208,21 +210,23 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	logger.Debug("starting", "disk", log.GetDiskState())
 	p := &simulatedProcess{simulator: s, node: node, log: log, deadlines: map[*worker]time.Duration{}}
 	node.process, node.clockOffset = p, node.clockOffset+s.drawDuration(time.Hour)
+	p.monitor = health.NewMonitor(p.getTime())
 	config := Config{
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes, PreserveEntries: s.preserveEntries,
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
 		TrustSoleVoter:  len(s.nodes) == 1 || s.trustsSoleVoter,
-		Health:          health.NewMonitor(p.getTime()),
-		OnFatal:         func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
+		Health:          raftobserver.Health{Monitor: p.monitor, Transport: p}, Load: raftobserver.Load{},
+		OnFatal: func(err error) { s.reportViolation("node %d failed: %v", node.id, err) },
 	}
 	if s.wrapMachines != nil {
 		config.Machines = s.wrapMachines(node)
 	}
 	config.Machines = rebuildRecorder{config.Machines, p}
 	if s.isBusy {
-		config.Admission, node.machines.isDeferring = new(admission.Controller), true
-		p.reportQueueing(config.Admission)
+		controller := new(admission.Controller)
+		config.Load, node.machines.isDeferring = raftobserver.Load{Controller: controller}, true
+		p.reportQueueing(controller)
 	}
 	p.host, err = newHost(config, p, 1+int(node.id%2), s.random.Uint64(), func() {})
 	require.NoError(s.t, err)

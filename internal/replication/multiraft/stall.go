@@ -3,7 +3,7 @@ package multiraft
 import (
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
 
 // A stall is a pause of the process, or a write to the log, that lasts stallTicks. The health verdict takes four
@@ -34,7 +34,7 @@ func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
 		return
 	}
 	w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
-	if !w.host.config.Health.IsOutlier(health.Process, lateness) {
+	if !w.host.config.Health.IsOutlier(observer.RoundStage, lateness) {
 		return
 	}
 	untilTick := w.tickCount + 2*stallTicks
@@ -46,15 +46,7 @@ func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
 
 func (w *worker) updateSyncOverdue() {
 	host, limit := w.host, time.Duration(stallTicks)*tickInterval
-	w.isSyncOverdue = w.now-timestamp(host.syncedAt.Load()) >= timestamp(limit) && host.getLongestLogWait() >= limit
-}
-
-// getLongestLogWait returns the age of the oldest write of any worker that is not yet durable, or 0.
-func (h *Host) getLongestLogWait() time.Duration {
-	if h.config.Health == nil {
-		return 0
-	}
-	return h.config.Health.GetLongestWait(health.Log, h.scheduler.getTime())
+	w.isSyncOverdue = w.now-timestamp(host.syncedAt.Load()) >= timestamp(limit) && host.config.Health.GetLongestWait(observer.LogStage, host.scheduler.getTime()) >= limit
 }
 
 func (w *worker) hasStalled() bool { return w.tickCount < w.stalledUntilTick }
@@ -80,5 +72,5 @@ func (r *replica) yieldIfStalling() bool {
 func (w *worker) isStalling() bool {
 	writeTicks := w.getOldestWriteTicks()
 	return w.tickCount < w.stutteringUntilTick ||
-		writeTicks >= stallTicks+2*heartbeatIntervalTicks && w.host.config.Health.IsOutlier(health.Log, time.Duration(writeTicks)*tickInterval)
+		writeTicks >= stallTicks+2*heartbeatIntervalTicks && w.host.config.Health.IsOutlier(observer.LogStage, time.Duration(writeTicks)*tickInterval)
 }

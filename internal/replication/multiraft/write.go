@@ -3,9 +3,7 @@ package multiraft
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
-
-	"github.com/fourwinds-freight/rootdiff/internal/node/health"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
 
 // pendingWrite is what one replica does once a log batch is durable.
@@ -90,7 +88,7 @@ func (w *worker) appendBatch() {
 	if w.batch.IsEmpty() && len(w.writes) == 0 {
 		return
 	}
-	writes, startedAt, operation := w.writes, w.now, w.beginOperation(health.Log)
+	writes, startedAt, operation := w.writes, w.now, w.beginOperation(observer.LogStage, w.now)
 	w.writes = make([]*pendingWrite, 0, len(writes))
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
 	w.host.appendToLog(&w.batch, func() {
@@ -98,7 +96,7 @@ func (w *worker) appendBatch() {
 		w.host.syncedAt.Store(int64(w.host.getTimestamp()))
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
-			w.observeStage(admission.LogStage, &w.logBaseline, startedAt, w.now)
+			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)
 			for _, write := range writes {
 				write.replica.finishWrite(write)
 			}
