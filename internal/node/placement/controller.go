@@ -122,6 +122,20 @@ func (l *leader) runController() {
 	}
 }
 
+// describeMember returns the part of a node's description that needs no report.
+func describeMember(record *peerpb.NodeRecord) planner.Node {
+	host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
+	return planner.Node{ID: record.Node.Id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive}
+}
+
+func limitMetadataVoters(state *peerpb.ClusterState) int {
+	var nodes []planner.Node
+	for _, record := range listMembers(state) {
+		nodes = append(nodes, describeMember(record))
+	}
+	return planner.LimitMetadataVoters(nodes, int(state.Config.GetReplicaCount()))
+}
+
 func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []planner.Node {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -139,13 +153,10 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 			h = heartbeat{receivedAt: now}
 			l.heartbeats[id] = h
 		}
-		host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
-		node := planner.Node{
-			ID: id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive,
-			Health:    h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond),
-			IsDiskLow: isDiskLow(h.report), LacksCopySpace: lacksCopySpace(h.report), IsDiskFull: h.report.GetIsDiskFull(),
-			IsUnhealthy: h.report.GetHealthProblem() != "",
-		}
+		node := describeMember(record)
+		node.Health = h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond)
+		node.IsDiskLow, node.LacksCopySpace, node.IsDiskFull = isDiskLow(h.report), lacksCopySpace(h.report), h.report.GetIsDiskFull()
+		node.IsUnhealthy = h.report.GetHealthProblem() != ""
 		if node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay {
 			liveCount++
 		} else if node.Health != planner.Dead {
@@ -178,13 +189,14 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 
 func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) planner.Group {
 	group := planner.Group{
-		Nodes: record.Placement.NodeIds, Leaving: record.Placement.LeavingNodeIds,
+		Nodes: record.Placement.NodeIds, Leaving: record.Placement.LeavingNodeIds, Targets: record.TargetNodeIds,
 		WriteRate: observed.writeRate, SustainedWriteRate: observed.sustainedWriteRate,
 	}
 	if leader := observed.leader; leader != nil {
 		group.Report = &planner.Report{
-			Leader: observed.leaderID, Voters: leader.Voters, Learners: leader.Learners, CaughtUp: leader.CaughtUp,
-			Incomplete: slices.Collect(maps.Keys(observed.historyProblems)), IsCurrent: observed.leaderStateVersion >= record.Version,
+			Leader: observed.leaderID, Voters: leader.Voters, Learners: leader.Learners, CaughtUp: leader.CaughtUp, CaughtUpLearners: leader.CaughtUpLearners,
+			Incomplete: slices.Collect(maps.Keys(observed.historyProblems)),
+			IsCurrent:  observed.leaderStateVersion >= record.Version && len(leader.OutgoingVoters) == 0,
 		}
 	}
 	return group
@@ -242,12 +254,23 @@ func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 	l.finishRemovals(d)
 }
 
+func getPlacementRecord(state *peerpb.ClusterState, group multiraft.GroupID) *peerpb.PlacementRecord {
+	if group == multiraft.MetadataGroup {
+		return state.Metadata
+	}
+	return state.Shards[group]
+}
+
 // adoptGroup copies a planned placement into the draft and reports whether a move is making progress.
 func (l *leader) adoptGroup(d *draft, old *peerpb.PlacementRecord, planned planner.Group) bool {
 	if slices.ContainsFunc(planned.Nodes, func(id uint32) bool { return !slices.Contains(old.Placement.NodeIds, id) }) {
 		l.agent.config.Logger.Info("moving a replica", "group", nameGroup(old.Group), "from", old.Placement.NodeIds, "to", planned.Nodes)
 	}
 	d.setPlacement(old.Group, planned.Nodes, planned.Leaving)
+	// The targets change only with the placement, so the record is then the draft's own.
+	if record := getPlacementRecord(d.ClusterState, old.Group); record != old && len(planned.Leaving) > 0 {
+		record.TargetNodeIds = planned.Targets
+	}
 	return len(planned.Leaving) > 0 && planned.Report != nil
 }
 

@@ -210,7 +210,7 @@ func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
 	if leaderlessCount > 0 {
 		return fmt.Sprintf("waiting for leaders: %d of %d shards have none", leaderlessCount, len(state.Shards))
 	}
-	expected := planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount)))
+	expected := min(planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount))), limitMetadataVoters(state))
 	if actual := len(groups[multiraft.MetadataGroup].leader.GetCaughtUp()); actual < expected {
 		return fmt.Sprintf("waiting for the metadata group: %d of %d voters are current", actual, expected)
 	}

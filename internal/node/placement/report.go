@@ -119,6 +119,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			replica.CommitProblem = describeCommitProblem(status)
 			members := group.GetMembers()
 			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
+			replica.CaughtUpLearners, replica.OutgoingVoters = members.CaughtUpLearners, members.OutgoingVoters
 			contents := load.Contents[group.GetID()]
 			replica.KeyCount, replica.DiskBytes, replica.Generation = contents.KeyCount, contents.DiskBytes, contents.Generation
 		}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -55,7 +54,7 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 }
 
 // findStopReasons returns a reason for each group that could not commit without stopping, in its present
-// configuration, in the one that it is moving to, or between them, once the stopping targets have been promoted.
+// configuration or in the one that it is moving to. No configuration between them needs more.
 func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stopping []uint32) (reasons []string) {
 	observations := indexReports(reports)
 	for _, record := range groups {
@@ -67,13 +66,11 @@ func findStopReasons(groups []*peerpb.PlacementRecord, reports nodeReports, stop
 		case observed.leader.CommitProblem != "" && !slices.Contains(stopping, observed.leaderID):
 			reason = "cannot commit: " + observed.leader.CommitProblem
 		default:
-			voters := observed.leader.Voters
-			stoppingTargets := slices.DeleteFunc(slices.Clone(record.Placement.NodeIds), func(id uint32) bool {
-				return slices.Contains(voters, id) || !slices.Contains(stopping, id)
-			})
-			reason = cmp.Or(describeQuorumLoss(voters, observed, reports, stopping),
-				describeQuorumLoss(record.Placement.NodeIds, observed, reports, stopping),
-				describeQuorumLoss(slices.Concat(voters, stoppingTargets), observed, reports, stopping))
+			for _, voters := range [][]uint32{observed.leader.Voters, observed.leader.OutgoingVoters, record.Placement.NodeIds} {
+				if reason == "" && len(voters) > 0 {
+					reason = describeQuorumLoss(voters, observed, reports, stopping)
+				}
+			}
 		}
 		if reason != "" {
 			reasons = append(reasons, nameGroup(record.Group)+" "+reason)
@@ -88,7 +85,8 @@ func describeQuorumLoss(voters []uint32, observed groupObservation, reports node
 	quorum := len(voters)/2 + 1
 	// A desired node that is not a voter yet becomes one only when it is current.
 	remaining := slices.DeleteFunc(slices.Clone(voters), func(id uint32) bool {
-		return slices.Contains(stopping, id) || reports[id] == nil || slices.Contains(observed.leader.Voters, id) && !observed.isCurrent(id)
+		isVoter := slices.Contains(observed.leader.Voters, id) || slices.Contains(observed.leader.OutgoingVoters, id)
+		return slices.Contains(stopping, id) || reports[id] == nil || isVoter && !observed.isCurrent(id)
 	})
 	if len(remaining) < quorum {
 		return fmt.Sprintf("needs %d current voters of nodes %v and would have %d", quorum, voters, len(remaining))

@@ -163,12 +163,17 @@ func TestStopReasonsCoverBothSidesOfMove(t *testing.T) {
 	require.Equal(t, []string{"shard 4 needs 2 current voters of nodes [1 2 3] and would have 1"}, findStopReasons(groups, reports, []uint32{2}))
 }
 
-// The target can be promoted before it stops, and four voters need three.
-func TestStopReasonsCoverThePromotionOfAStoppingTarget(t *testing.T) {
+func TestStopReasonsCoverBothSetsOfAJointConfiguration(t *testing.T) {
 	state, reports := newHealthyReports()
 	reports[4] = &peerpb.NodeReport{}
 	state.Shards[0].Placement = &rootdiffv1.ShardPlacement{NodeIds: []uint32{1, 2, 4}, LeavingNodeIds: []uint32{3}}
 	require.Empty(t, findStopReasons(state.Shards, reports, []uint32{3}))
 	require.Empty(t, findStopReasons(state.Shards, reports, []uint32{4}))
-	require.Equal(t, []string{"shard 0 needs 3 current voters of nodes [1 2 3 4] and would have 2"}, findStopReasons(state.Shards, reports, []uint32{3, 4}))
+	require.Empty(t, findStopReasons(state.Shards, reports, []uint32{3, 4}))
+
+	reports[4].Replicas = []*peerpb.ReplicaReport{{}}
+	leader := indexReports(reports)[0].leader
+	leader.Voters, leader.OutgoingVoters, leader.CaughtUp = []uint32{1, 2, 4}, []uint32{1, 2, 3}, []uint32{1, 2, 4}
+	require.Empty(t, findStopReasons(state.Shards, reports, []uint32{3, 4}))
+	require.Equal(t, []string{"shard 0 needs 2 current voters of nodes [1 2 3] and would have 1"}, findStopReasons(state.Shards, reports, []uint32{2}))
 }

@@ -99,7 +99,7 @@ func countRequiredVoters(state *peerpb.ClusterState, reports nodeReports) int {
 			downCount++
 		}
 	}
-	return planner.CountRequiredVoters(countActiveNodes(state), downCount)
+	return min(planner.CountRequiredVoters(countActiveNodes(state), downCount), limitMetadataVoters(state))
 }
 
 // buildStatus treats every node without a report as down.

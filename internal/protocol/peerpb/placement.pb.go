@@ -255,10 +255,12 @@ func (x *NodeRecord) GetInitialShards() []*PlacementRecord {
 }
 
 type PlacementRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Group         uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
-	Placement     *v1.ShardPlacement     `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Group     uint32                 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	Placement *v1.ShardPlacement     `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
+	// The desired nodes that had no vote when the move in progress added them.
+	TargetNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=target_node_ids,json=targetNodeIds,proto3" json:"target_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *PlacementRecord) GetGroup() uint32 {
 func (x *PlacementRecord) GetPlacement() *v1.ShardPlacement {
 	if x != nil {
 		return x.Placement
+	}
+	return nil
+}
+
+func (x *PlacementRecord) GetTargetNodeIds() []uint32 {
+	if x != nil {
+		return x.TargetNodeIds
 	}
 	return nil
 }
@@ -2597,11 +2606,14 @@ type ReplicaReport struct {
 	WriteRate          float32 `protobuf:"fixed32,5,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	SustainedWriteRate float32 `protobuf:"fixed32,6,opt,name=sustained_write_rate,json=sustainedWriteRate,proto3" json:"sustained_write_rate,omitempty"`
 	// From the leader only.
-	Voters    []uint32 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners  []uint32 `protobuf:"varint,8,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	CaughtUp  []uint32 `protobuf:"varint,9,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
-	KeyCount  uint64   `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	DiskBytes uint64   `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	Voters           []uint32 `protobuf:"varint,7,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners         []uint32 `protobuf:"varint,8,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	CaughtUp         []uint32 `protobuf:"varint,9,rep,packed,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUpLearners []uint32 `protobuf:"varint,40,rep,packed,name=caught_up_learners,json=caughtUpLearners,proto3" json:"caught_up_learners,omitempty"`
+	// The second set of voters of a joint configuration. Each is also in voters or learners.
+	OutgoingVoters []uint32 `protobuf:"varint,41,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	KeyCount       uint64   `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes      uint64   `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The generation of the latest published root.
 	Generation uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Why a replica that may be serving lacks a readable copy of all retained history.
@@ -2713,6 +2725,20 @@ func (x *ReplicaReport) GetCaughtUp() []uint32 {
 	return nil
 }
 
+func (x *ReplicaReport) GetCaughtUpLearners() []uint32 {
+	if x != nil {
+		return x.CaughtUpLearners
+	}
+	return nil
+}
+
+func (x *ReplicaReport) GetOutgoingVoters() []uint32 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
 func (x *ReplicaReport) GetKeyCount() uint64 {
 	if x != nil {
 		return x.KeyCount
@@ -2804,11 +2830,12 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.rootdiff.v1.NodeStateR\x05state\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\x04R\x06diskId\x12H\n" +
-	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v1.PlacementRecordR\rinitialShards\"|\n" +
+	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v1.PlacementRecordR\rinitialShards\"\xa4\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
-	"\tplacement\x18\x03 \x01(\v2\x1b.rootdiff.v1.ShardPlacementR\tplacement\"]\n" +
+	"\tplacement\x18\x03 \x01(\v2\x1b.rootdiff.v1.ShardPlacementR\tplacement\x12&\n" +
+	"\x0ftarget_node_ids\x18\x04 \x03(\rR\rtargetNodeIds\"]\n" +
 	"\bTokenSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.rootdiff.peer.v1.TokenRecordR\arecords\"X\n" +
@@ -3024,7 +3051,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +
-	"\x10\v\"\xe4\x04\n" +
+	"\x10\v\"\xbb\x05\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -3035,7 +3062,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x14sustained_write_rate\x18\x06 \x01(\x02R\x12sustainedWriteRate\x12\x16\n" +
 	"\x06voters\x18\a \x03(\rR\x06voters\x12\x1a\n" +
 	"\blearners\x18\b \x03(\rR\blearners\x12\x1b\n" +
-	"\tcaught_up\x18\t \x03(\rR\bcaughtUp\x12\x1b\n" +
+	"\tcaught_up\x18\t \x03(\rR\bcaughtUp\x12,\n" +
+	"\x12caught_up_learners\x18( \x03(\rR\x10caughtUpLearners\x12'\n" +
+	"\x0foutgoing_voters\x18) \x03(\rR\x0eoutgoingVoters\x12\x1b\n" +
 	"\tkey_count\x18\n" +
 	" \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +

@@ -147,6 +147,8 @@ type Members struct {
 	// CaughtUp lists the nodes whose replica is a serving, reachable and nearly
 	// current voter. It is set on the leader only, and includes the leader.
 	CaughtUp []NodeID
+	// CaughtUpLearners is the same for the replicas without a vote.
+	CaughtUpLearners []NodeID
 }
 
 // Stats is a snapshot of a host's gauges and counters.

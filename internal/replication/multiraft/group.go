@@ -21,10 +21,10 @@ type Group struct {
 	status        atomic.Pointer[Status]
 	configuration atomic.Pointer[configuration]
 	// recoveryWait is nil unless the replica polls its peers.
-	recoveryWait  atomic.Pointer[recoveryWait]
-	caughtUpNodes atomic.Pointer[[]NodeID]
-	confirmedAt   atomic.Int64
-	appliedIndex  atomic.Uint64
+	recoveryWait     atomic.Pointer[recoveryWait]
+	caughtUpReplicas atomic.Pointer[[]ReplicaID]
+	confirmedAt      atomic.Int64
+	appliedIndex     atomic.Uint64
 	// oldestProposalAge is a time.Duration.
 	oldestProposalAge atomic.Int64
 	// isWoken is true from Wake until just before the next TakeProposal.
@@ -87,6 +87,8 @@ func (g *Group) takeReads(isFinal bool) []func(error) {
 	return reads
 }
 
+const newReplicaReason = "new replica: waiting to catch up and be promoted by the leader"
+
 // GetStatus describes the replica. It takes no lock.
 func (g *Group) GetStatus() Status {
 	status := *g.status.Load()
@@ -95,6 +97,9 @@ func (g *Group) GetStatus() Status {
 		status.ConfirmedAt = g.worker.host.convertTimestamp(timestamp(confirmedAt))
 	}
 	status.AppliedIndex, status.HistoryProblem = g.appliedIndex.Load(), g.getHistoryProblem()
+	if status.StalledReason == newReplicaReason && status.HistoryProblem != "" {
+		status.StalledReason = "new replica: " + status.HistoryProblem
+	}
 	if status.Serving && g.isDamaged.Load() {
 		status.Serving, status.IsLeader, status.StalledReason = false, false, ErrDamaged.Error()
 	}
@@ -110,9 +115,17 @@ func (g *Group) GetFirstLogIndex() uint64 {
 // GetMembers returns the latest configuration that this replica knows to be committed.
 func (g *Group) GetMembers() Members {
 	configuration := g.configuration.Load()
-	members := Members{Voters: listNodes(configuration.Voters), Learners: listNodes(configuration.ListLearners()), OutgoingVoters: listNodes(configuration.OutgoingVoters)}
-	if caughtUp := g.caughtUpNodes.Load(); caughtUp != nil {
-		members.CaughtUp = slices.Clone(*caughtUp)
+	members := Members{
+		Voters: listNodes(configuration.Voters), Learners: listNodes(configuration.ListLearners()), OutgoingVoters: listNodes(configuration.OutgoingVoters),
+	}
+	if caughtUp := g.caughtUpReplicas.Load(); caughtUp != nil {
+		for _, id := range *caughtUp {
+			if configuration.IsVoter(id) {
+				members.CaughtUp = append(members.CaughtUp, id.GetNodeID())
+			} else if configuration.IsMember(id) {
+				members.CaughtUpLearners = append(members.CaughtUpLearners, id.GetNodeID())
+			}
+		}
 	}
 	return members
 }
@@ -153,7 +166,7 @@ func (r *replica) getStalledReason() string {
 	case !r.configuration.IsVoter(r.id) && !slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID()):
 		return "former replica: waiting for its successor to have all history"
 	case !r.configuration.IsVoter(r.id):
-		return "new replica: waiting to catch up and be promoted by the leader"
+		return newReplicaReason
 	}
 	return ""
 }

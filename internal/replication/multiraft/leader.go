@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -126,7 +127,7 @@ func (r *replica) beginLeadership() {
 func (r *replica) endLeadership() {
 	r.deactivateLeader()
 	r.leadership = nil
-	r.group.caughtUpNodes.Store(nil)
+	r.group.caughtUpReplicas.Store(nil)
 	r.group.oldestProposalAge.Store(0)
 }
 
@@ -183,14 +184,14 @@ func (r *replica) updatePeers() {
 }
 
 func (r *replica) publishCaughtUpNodes() {
-	nodes := []NodeID{r.id.GetNodeID()}
+	ids := []ReplicaID{r.id}
 	for _, p := range r.leadership.peers {
-		if p.isCaughtUp && r.configuration.IsVoter(p.id) {
-			nodes = append(nodes, p.id.GetNodeID())
+		if p.isCaughtUp {
+			ids = append(ids, p.id)
 		}
 	}
-	slices.Sort(nodes)
-	r.group.caughtUpNodes.Store(&nodes)
+	slices.SortFunc(ids, func(a, b ReplicaID) int { return cmp.Compare(a.GetNodeID(), b.GetNodeID()) })
+	r.group.caughtUpReplicas.Store(&ids)
 }
 
 // sendAppend sends a MsgApp, unless it only costs CPU.
