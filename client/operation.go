@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"sync"
-	"sync/atomic"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -39,6 +38,8 @@ type OperationOptions struct {
 	Start []Cursor
 	// Reverts makes the operation an undo, whose only steps are RevertStep.
 	Reverts *RevertTarget
+	// Shards, unless empty, limits BeginOperation to the shards that the run will write. GetOperationStatus needs a run on every shard.
+	Shards []uint32
 }
 
 // StepOptions selects the keys of one step.
@@ -95,9 +96,9 @@ type runShard struct {
 	sequence, fenceIndex uint64
 }
 
-// BeginOperation starts a run on every shard. If options.ID has had a run, this one continues it, and one undo reverts them all.
+// BeginOperation starts a run on every shard, or on options.Shards. If options.ID has had a run, this one continues it, and one undo reverts them all.
 //
-// Once it returns, no delayed step of any process that has died can apply. It ends the other runs of options.ID, those of
+// Once it returns, no delayed step of any process that has died can apply there. It ends the other runs of options.ID, those of
 // the operation that it reverts, and those of the undos of options.ID. It needs the write right, and for an undo the read right too.
 //
 // It changes no key, so it never fails with ErrOutcomeUnknown. If a root of options has expired, or is another cluster's, it fails with
@@ -112,23 +113,29 @@ func (c *Client) BeginOperation(ctx context.Context, options OperationOptions) (
 	}
 	random := NewOperationID()
 	run := &OperationRun{operation: operation, runID: binary.LittleEndian.Uint64(random[:]) | 1, shards: make([]runShard, operation.cluster.shardCount)}
-	if len(options.Start) > 0 || options.Reverts != nil {
-		err = operation.cluster.visitShards(ctx, func(ctx context.Context, shard uint32) error {
-			response, err := operation.cluster.callOperations(ctx, rootdiffv1.OperationsClient.GetOperation, operation.newRequest(shard), false)
-			run.shards[shard].fenceIndex = response.GetFenceIndex()
-			return err
-		})
-	}
-	if err == nil {
-		err = operation.cluster.visitShards(ctx, func(ctx context.Context, shard uint32) error {
-			request := operation.newRequest(shard)
-			request.RunId, request.FenceIndex = run.runID, run.shards[shard].fenceIndex
-			response, err := operation.cluster.callOperations(ctx, rootdiffv1.OperationsClient.BeginOperation, request, false)
-			run.shards[shard].fenceIndex = response.GetFenceIndex()
-			return err
-		})
-	}
+	shards, err := wire.SelectShards(options.Shards, operation.cluster.shardCount)
 	if err != nil {
+		return nil, err
+	}
+	// callShards leaves each shard's fence index in run.
+	callShards := func(method batchedMethod, runID uint64) error {
+		requests := make([]*rootdiffv1.OperationRequest, len(shards))
+		for index, shard := range shards {
+			requests[index] = operation.newRequest(shard)
+			requests[index].RunId, requests[index].FenceIndex = runID, run.shards[shard].fenceIndex
+		}
+		responses, err := operation.cluster.callShards(ctx, method, requests, false)
+		for shard, response := range responses {
+			run.shards[shard].fenceIndex = response.GetFenceIndex()
+		}
+		return err
+	}
+	if len(options.Start) > 0 || options.Reverts != nil {
+		if err := callShards(getOperationMethod, 0); err != nil {
+			return nil, err
+		}
+	}
+	if err := callShards(beginOperationMethod, run.runID); err != nil {
 		return nil, err
 	}
 	return run, nil
@@ -141,20 +148,19 @@ func (c *Client) GetOperationStatus(ctx context.Context, id OperationID) (Operat
 	if err != nil {
 		return OperationStatus{}, err
 	}
-	var changedCount, revertedCount atomic.Int64
-	err = operation.cluster.visitShards(ctx, func(ctx context.Context, shard uint32) error {
-		response, err := operation.cluster.callOperations(ctx, rootdiffv1.OperationsClient.GetOperation, operation.newRequest(shard), false)
-		if err == nil && !response.IsRecorded {
-			return apierror.New(apierror.Resnapshot, "shard %d: operation %s is unknown or has expired", shard, id)
-		}
-		changedCount.Add(int64(response.GetChangedCount()))
-		revertedCount.Add(int64(response.GetRevertedCount()))
-		return err
-	})
+	responses, err := operation.cluster.callShards(ctx, getOperationMethod, operation.newRequests(), false)
 	if err != nil {
 		return OperationStatus{}, err
 	}
-	return OperationStatus{changedCount.Load(), revertedCount.Load()}, nil
+	var status OperationStatus
+	for shard, response := range responses {
+		if !response.IsRecorded {
+			return OperationStatus{}, apierror.New(apierror.Resnapshot, "shard %d: operation %s is unknown or has expired", shard, id)
+		}
+		status.ChangedCount += int64(response.ChangedCount)
+		status.RevertedCount += int64(response.RevertedCount)
+	}
+	return status, nil
 }
 
 // WriteRecords stores records, which must all belong to shard, in order and in as few steps as possible. Keys may repeat.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
@@ -16,7 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// maxConcurrentShardCalls bounds the unary calls of visitShards. It is below a node's limit of streams per connection.
+// maxConcurrentShardCalls bounds the single calls of callShards. It is below a node's limit of streams per connection.
 const maxConcurrentShardCalls = 512
 
 // operation is an OperationOptions whose cursors are resolved in one cluster. It is immutable.
@@ -107,16 +106,6 @@ func (o *operation) newStepRequest(options StepOptions) (*rootdiffv1.OperationRe
 	request := o.newRequest(options.Shard)
 	request.Prefixes, request.AfterKey, request.MaxKeys = options.Prefixes, options.AfterKey, uint32(min(options.MaxKeys, wire.MaxStepKeys))
 	return request, nil
-}
-
-// visitShards calls visit concurrently for every shard, and returns the first error.
-func (c *cluster) visitShards(ctx context.Context, visit func(ctx context.Context, shard uint32) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentShardCalls)
-	for shard := range c.shardCount {
-		group.Go(func() error { return visit(ctx, shard) })
-	}
-	return group.Wait()
 }
 
 // operationMethod is a method expression of rootdiffv1.OperationsClient.

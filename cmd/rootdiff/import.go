@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
@@ -90,12 +93,52 @@ func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
 
 var errInputModified = errors.New("the file was modified during the import")
 
+// checkedInput describes the input of an import. It is zero for a pipe.
+type checkedInput struct {
+	recordCount, lastLine int64
+	checksum              uint64
+	// shards lists those that the import must begin on. Empty means all.
+	shards []uint32
+}
+
+func checkImportInput(ctx context.Context, command *dataCommand, input io.Reader, options *importFlags,
+	onProgress func(recordCount int64)) (checked checkedInput, err error) {
+	// A delayed step on another shard cannot overwrite a record of the import. --resume needs its operation on every shard.
+	var shardCount uint32
+	if !options.isDryRun && !options.resume {
+		shardCount, err = command.client.GetShardCount(ctx)
+		if err != nil {
+			return checked, err
+		}
+	}
+	checksum, shardSet := xxhash.New(), map[uint32]bool{}
+	err = recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
+		for index := range entries {
+			checked.lastLine = entries[index].Line
+			if len(shardSet) < int(shardCount) {
+				shardSet[keyspace.LocateKey(entries[index].Key, shardCount)] = true
+			}
+		}
+		checked.recordCount += int64(len(entries))
+		onProgress(int64(len(entries)))
+		return nil
+	})
+	if err != nil {
+		return checked, fmt.Errorf("%w; nothing was written", err)
+	} else if options.StartLine > checked.lastLine+1 {
+		return checked, newUsageError("--start-line is %d, but the last record starts on line %d", options.StartLine, checked.lastLine)
+	}
+	checked.checksum, checked.shards = checksum.Sum64(), slices.Collect(maps.Keys(shardSet))
+	return checked, nil
+}
+
 // beginImport sets options.undoPath, unless the credential cannot create an undo file.
-func beginImport(ctx context.Context, command *dataCommand, path string, checksum uint64, options *importFlags) (run operationRun, err error) {
+func beginImport(ctx context.Context, command *dataCommand, path string, checked checkedInput, options *importFlags) (run operationRun, err error) {
 	plan := operationPlan{content: transfer.NewUndoFile("", nil)}
 	if options.undoPath != os.DevNull {
-		plan, err = command.planOperation(ctx, fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checksum))
+		plan, err = command.planOperation(ctx, fmt.Sprintf("import %q %s (checksum %016x)", path, options.FormatFlags(), checked.checksum))
 	}
+	plan.options.Shards = checked.shards
 	if errors.Is(err, client.ErrPermissionDenied) && options.undoPath == "" {
 		fmt.Fprintln(command.ErrOrStderr(), "rootdiff: the credential lacks the read right, so the starting roots are unknown and this import cannot be undone")
 		return command.beginOperation(ctx, plan, os.DevNull)
@@ -137,47 +180,37 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	}
 	progress := newProgressBar(command.ErrOrStderr())
 	defer progress.clear()
-	var lastLine int64
 	var input io.Reader = file
 	if isSeekable {
 		input = unmodifiedFileReader{file, info}
 	}
-	checksum := xxhash.New()
+	var checked checkedInput
 	if isSeekable || options.isDryRun {
 		start, _ := file.Seek(0, io.SeekCurrent) // Standard input may be a file that is partly read.
-		err := recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
-			result.RecordCount += int64(len(entries))
-			if len(entries) > 0 {
-				lastLine = entries[len(entries)-1].Line
-			}
+		checked, err = checkImportInput(ctx, command, input, options, func(recordCount int64) {
 			offset, _ := file.Seek(0, io.SeekCurrent)
-			progress.addRecords("checking", int64(len(entries)), computeFraction(offset, info.Size()))
-			return nil
+			progress.addRecords("checking", recordCount, computeFraction(offset, info.Size()))
 		})
-		if err != nil {
-			return result, fmt.Errorf("%w; nothing was written", err)
-		} else if options.StartLine > lastLine+1 {
-			return result, newUsageError("--start-line is %d, but the last record starts on line %d", options.StartLine, lastLine)
-		} else if options.isDryRun {
-			return transfer.ImportResult{RecordCount: result.RecordCount, NextLine: 1}, nil
+		if err != nil || options.isDryRun {
+			return transfer.ImportResult{RecordCount: checked.recordCount, NextLine: 1}, err
 		}
 		if _, err := file.Seek(start, io.SeekStart); err != nil {
 			return result, err
 		}
 	}
 	progress.clear()
-	run, err := beginImport(ctx, command, path, checksum.Sum64(), options)
+	run, err := beginImport(ctx, command, path, checked, options)
 	if err != nil {
-		return transfer.ImportResult{}, err
+		return result, err
 	}
 	var reportedCount int64
 	options.OnProgress = func(result transfer.ImportResult) error {
-		progress.addRecords("importing", result.RecordCount-reportedCount, computeFraction(result.NextLine-1, lastLine))
+		progress.addRecords("importing", result.RecordCount-reportedCount, computeFraction(result.NextLine-1, checked.lastLine))
 		reportedCount = result.RecordCount
 		return nil
 	}
 	if options.resume {
-		resumed := transfer.ResumedFile{Reader: input, Path: path, Checksum: checksum.Sum64()}
+		resumed := transfer.ResumedFile{Reader: input, Path: path, Checksum: checked.checksum}
 		result, err = transfer.ResumeImport(ctx, command.client, run.OperationRun, run.id, resumed, options.ImportOptions)
 	} else {
 		result, err = transfer.Import(ctx, command.client, run.OperationRun, input, options.ImportOptions)
@@ -200,5 +233,6 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	if options.IsStream && run.undoOutput != nil && command.Flags().Changed("undo-file") {
 		advice = "pass another --undo-file and " + advice
 	}
-	return result, fmt.Errorf("%w; %d records are imported, but if the cluster is replaced or restored, import the whole input again; otherwise %s", err, result.RecordCount, advice)
+	return result, fmt.Errorf("%w; %d records are imported, but if the cluster is replaced or restored, import the whole input again; otherwise %s",
+		err, result.RecordCount, advice)
 }

@@ -34,7 +34,7 @@ func (c *dataCommand) planOperation(ctx context.Context, description string) (op
 	return operationPlan{content: transfer.NewUndoFile(description, transfer.NewShardCursors(roots))}, err
 }
 
-// operationRun is a bulk write that has begun on every shard.
+// operationRun is a bulk write that has begun on its shards.
 type operationRun struct {
 	*client.OperationRun
 	id client.OperationID

@@ -92,3 +92,17 @@ func TestLaterCommandExcludesStepsThatAProxyDeliversLate(t *testing.T) {
 		})
 	}
 }
+
+func TestSmallImportExcludesDelayedStepsOnItsKeys(t *testing.T) {
+	s := newBulkShell(t).withEmptyCluster(shardCount)
+	s.runCommand("import", s.writeFile("one.csv", singleRecordCSV), "--undo-file=undo")
+	// Only the shard of its key has begun the operation, and the undo covers all shards.
+	_, err := s.client.GetOperationStatus(t.Context(), s.readUndoFile("undo").OperationID)
+	require.ErrorIs(t, err, client.ErrResnapshotRequired)
+	s.markInterrupted()
+	run, err := s.client.BeginOperation(t.Context(), client.OperationOptions{ID: s.readUndoFile("undo").OperationID})
+	require.NoError(t, err)
+	s.runCommand("import", "one.csv", "--undo-file=undo")
+	require.ErrorIs(t, s.sendWriteStep(run, "dock", "delayed", false), client.ErrConditionFailed)
+	require.Equal(t, 1, s.runUndo("undo"))
+}

@@ -2,11 +2,14 @@ package cli_test
 
 import (
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
 )
 
@@ -98,4 +101,17 @@ func TestUndoFileWithUntilRevertsOnlyTheEarlierSteps(t *testing.T) {
 	require.NoError(t, s.sendWriteStep(run, "later", "imported", false))
 	require.Equal(t, 1, s.runUndo("undo", "--until=after.json"))
 	require.Equal(t, "foreign\tkept\nlater\timported\n", s.runCommand("scan"))
+}
+
+func TestBulkCommandsCoverManyShardsAfterALeaderDies(t *testing.T) {
+	s := newBulkShell(t).withCluster(clustertest.Start(t, localcluster.Config{NodeCount: 3, ShardCount: 200}))
+	s.putRecords("purge/", 5000) // Some shards have more keys than a batched step takes.
+	expected := s.listRoots()
+	require.Equal(t, 5000, strings.Count(s.runCommand("del", "--prefix=purge/", "--dry-run", "-o=json"), "\n"))
+	require.Equal(t, "deleted 5000 keys\n", s.runCommand("del", "--prefix=purge/", "--force", "--undo-file=undo"))
+	require.Equal(t, 5000, s.runUndo("undo", "--undo-file=redo"))
+	require.Equal(t, expected, s.listRoots())
+	s.cluster.Kill(0)
+	require.Equal(t, 5000, s.runUndo("redo"))
+	require.Zero(t, s.countKeys("purge/"))
 }

@@ -30,5 +30,18 @@ func listOperationCases() []grpcCase {
 			{v1.Operations_RevertStep_FullMethodName, &v1.OperationRequest{DryRun: true, Reverts: target, Prefixes: filter}, s.readers},
 		}...)
 	}
+	batchedMethods := map[string]v1.OperationMethod{
+		v1.Operations_GetOperation_FullMethodName:     v1.OperationMethod_OPERATION_METHOD_GET,
+		v1.Operations_BeginOperation_FullMethodName:   v1.OperationMethod_OPERATION_METHOD_BEGIN,
+		v1.Operations_DeletePrefixStep_FullMethodName: v1.OperationMethod_OPERATION_METHOD_DELETE_PREFIX,
+		v1.Operations_RevertStep_FullMethodName:       v1.OperationMethod_OPERATION_METHOD_REVERT,
+	}
+	for _, single := range cases {
+		if method, isBatched := batchedMethods[single.method]; isBatched {
+			single.method = v1.Operations_CallShards_FullMethodName
+			single.request = &v1.OperationBatchRequest{Method: method, Requests: []*v1.OperationRequest{single.request.(*v1.OperationRequest)}}
+			cases = append(cases, single)
+		}
+	}
 	return cases
 }

@@ -271,6 +271,9 @@ func (f *rightsFixture) callGRPC(t *testing.T, connection *grpc.ClientConn, meth
 		if result, isOperation := response.(*v1.OperationResponse); isOperation && err == nil {
 			return listErrors([]*v1.OperationResponse{result})[0]
 		}
+		if batch, isBatch := response.(*v1.OperationBatchResponse); isBatch && err == nil {
+			return listErrors(batch.Responses)[0]
+		}
 		if !isExchange {
 			break
 		}

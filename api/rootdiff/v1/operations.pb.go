@@ -21,6 +21,158 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OperationMethod int32
+
+const (
+	OperationMethod_OPERATION_METHOD_UNSPECIFIED   OperationMethod = 0
+	OperationMethod_OPERATION_METHOD_GET           OperationMethod = 1
+	OperationMethod_OPERATION_METHOD_BEGIN         OperationMethod = 2
+	OperationMethod_OPERATION_METHOD_DELETE_PREFIX OperationMethod = 3
+	OperationMethod_OPERATION_METHOD_REVERT        OperationMethod = 4
+)
+
+// Enum value maps for OperationMethod.
+var (
+	OperationMethod_name = map[int32]string{
+		0: "OPERATION_METHOD_UNSPECIFIED",
+		1: "OPERATION_METHOD_GET",
+		2: "OPERATION_METHOD_BEGIN",
+		3: "OPERATION_METHOD_DELETE_PREFIX",
+		4: "OPERATION_METHOD_REVERT",
+	}
+	OperationMethod_value = map[string]int32{
+		"OPERATION_METHOD_UNSPECIFIED":   0,
+		"OPERATION_METHOD_GET":           1,
+		"OPERATION_METHOD_BEGIN":         2,
+		"OPERATION_METHOD_DELETE_PREFIX": 3,
+		"OPERATION_METHOD_REVERT":        4,
+	}
+)
+
+func (x OperationMethod) Enum() *OperationMethod {
+	p := new(OperationMethod)
+	*p = x
+	return p
+}
+
+func (x OperationMethod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OperationMethod) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_rootdiff_v1_operations_proto_enumTypes[0].Descriptor()
+}
+
+func (OperationMethod) Type() protoreflect.EnumType {
+	return &file_api_rootdiff_v1_operations_proto_enumTypes[0]
+}
+
+func (x OperationMethod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OperationMethod.Descriptor instead.
+func (OperationMethod) EnumDescriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{0}
+}
+
+type OperationBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Method        OperationMethod        `protobuf:"varint,1,opt,name=method,proto3,enum=rootdiff.v1.OperationMethod" json:"method,omitempty"`
+	Requests      []*OperationRequest    `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationBatchRequest) Reset() {
+	*x = OperationBatchRequest{}
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationBatchRequest) ProtoMessage() {}
+
+func (x *OperationBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationBatchRequest.ProtoReflect.Descriptor instead.
+func (*OperationBatchRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *OperationBatchRequest) GetMethod() OperationMethod {
+	if x != nil {
+		return x.Method
+	}
+	return OperationMethod_OPERATION_METHOD_UNSPECIFIED
+}
+
+func (x *OperationBatchRequest) GetRequests() []*OperationRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type OperationBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the requests.
+	Responses     []*OperationResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OperationBatchResponse) Reset() {
+	*x = OperationBatchResponse{}
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OperationBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OperationBatchResponse) ProtoMessage() {}
+
+func (x *OperationBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OperationBatchResponse.ProtoReflect.Descriptor instead.
+func (*OperationBatchResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OperationBatchResponse) GetResponses() []*OperationResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
 // RevertTarget is an operation, or else all changes after from and up to to.
 type RevertTarget struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -36,7 +188,7 @@ type RevertTarget struct {
 
 func (x *RevertTarget) Reset() {
 	*x = RevertTarget{}
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[0]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +200,7 @@ func (x *RevertTarget) String() string {
 func (*RevertTarget) ProtoMessage() {}
 
 func (x *RevertTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[0]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +213,7 @@ func (x *RevertTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertTarget.ProtoReflect.Descriptor instead.
 func (*RevertTarget) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{0}
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RevertTarget) GetOperationId() []byte {
@@ -116,7 +268,7 @@ type OperationRequest struct {
 
 func (x *OperationRequest) Reset() {
 	*x = OperationRequest{}
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[1]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +280,7 @@ func (x *OperationRequest) String() string {
 func (*OperationRequest) ProtoMessage() {}
 
 func (x *OperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[1]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +293,7 @@ func (x *OperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationRequest.ProtoReflect.Descriptor instead.
 func (*OperationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{1}
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OperationRequest) GetShard() uint32 {
@@ -259,7 +411,7 @@ type OperationResponse struct {
 
 func (x *OperationResponse) Reset() {
 	*x = OperationResponse{}
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[2]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -271,7 +423,7 @@ func (x *OperationResponse) String() string {
 func (*OperationResponse) ProtoMessage() {}
 
 func (x *OperationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[2]
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -284,7 +436,7 @@ func (x *OperationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResponse.ProtoReflect.Descriptor instead.
 func (*OperationResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{2}
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OperationResponse) GetError() *Error {
@@ -361,7 +513,12 @@ var File_api_rootdiff_v1_operations_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\n" +
-	" api/rootdiff/v1/operations.proto\x12\vrootdiff.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"{\n" +
+	" api/rootdiff/v1/operations.proto\x12\vrootdiff.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\x88\x01\n" +
+	"\x15OperationBatchRequest\x124\n" +
+	"\x06method\x18\x01 \x01(\x0e2\x1c.rootdiff.v1.OperationMethodR\x06method\x129\n" +
+	"\brequests\x18\x02 \x03(\v2\x1d.rootdiff.v1.OperationRequestR\brequests\"V\n" +
+	"\x16OperationBatchResponse\x12<\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1e.rootdiff.v1.OperationResponseR\tresponses\"{\n" +
 	"\fRevertTarget\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12%\n" +
 	"\x04from\x18\x02 \x01(\v2\x11.rootdiff.v1.RootR\x04from\x12!\n" +
@@ -395,7 +552,13 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\x0ereverted_count\x18\b \x01(\x04R\rrevertedCount\x12\x19\n" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12\x12\n" +
 	"\x04keys\x18\n" +
-	" \x03(\fR\x04keys2\x98\x03\n" +
+	" \x03(\fR\x04keys*\xaa\x01\n" +
+	"\x0fOperationMethod\x12 \n" +
+	"\x1cOPERATION_METHOD_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14OPERATION_METHOD_GET\x10\x01\x12\x1a\n" +
+	"\x16OPERATION_METHOD_BEGIN\x10\x02\x12\"\n" +
+	"\x1eOPERATION_METHOD_DELETE_PREFIX\x10\x03\x12\x1b\n" +
+	"\x17OPERATION_METHOD_REVERT\x10\x042\xef\x03\n" +
 	"\n" +
 	"Operations\x12M\n" +
 	"\fGetOperation\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12O\n" +
@@ -403,7 +566,9 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\tWriteStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12Q\n" +
 	"\x10DeletePrefixStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12K\n" +
 	"\n" +
-	"RevertStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"RevertStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12U\n" +
+	"\n" +
+	"CallShards\x12\".rootdiff.v1.OperationBatchRequest\x1a#.rootdiff.v1.OperationBatchResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_operations_proto_rawDescOnce sync.Once
@@ -417,35 +582,44 @@ func file_api_rootdiff_v1_operations_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_operations_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_rootdiff_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_rootdiff_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_api_rootdiff_v1_operations_proto_goTypes = []any{
-	(*RevertTarget)(nil),      // 0: rootdiff.v1.RevertTarget
-	(*OperationRequest)(nil),  // 1: rootdiff.v1.OperationRequest
-	(*OperationResponse)(nil), // 2: rootdiff.v1.OperationResponse
-	(*Root)(nil),              // 3: rootdiff.v1.Root
-	(*Error)(nil),             // 4: rootdiff.v1.Error
+	(OperationMethod)(0),           // 0: rootdiff.v1.OperationMethod
+	(*OperationBatchRequest)(nil),  // 1: rootdiff.v1.OperationBatchRequest
+	(*OperationBatchResponse)(nil), // 2: rootdiff.v1.OperationBatchResponse
+	(*RevertTarget)(nil),           // 3: rootdiff.v1.RevertTarget
+	(*OperationRequest)(nil),       // 4: rootdiff.v1.OperationRequest
+	(*OperationResponse)(nil),      // 5: rootdiff.v1.OperationResponse
+	(*Root)(nil),                   // 6: rootdiff.v1.Root
+	(*Error)(nil),                  // 7: rootdiff.v1.Error
 }
 var file_api_rootdiff_v1_operations_proto_depIdxs = []int32{
-	3,  // 0: rootdiff.v1.RevertTarget.from:type_name -> rootdiff.v1.Root
-	3,  // 1: rootdiff.v1.RevertTarget.to:type_name -> rootdiff.v1.Root
-	0,  // 2: rootdiff.v1.OperationRequest.reverts:type_name -> rootdiff.v1.RevertTarget
-	3,  // 3: rootdiff.v1.OperationRequest.start:type_name -> rootdiff.v1.Root
-	4,  // 4: rootdiff.v1.OperationResponse.error:type_name -> rootdiff.v1.Error
-	1,  // 5: rootdiff.v1.Operations.GetOperation:input_type -> rootdiff.v1.OperationRequest
-	1,  // 6: rootdiff.v1.Operations.BeginOperation:input_type -> rootdiff.v1.OperationRequest
-	1,  // 7: rootdiff.v1.Operations.WriteStep:input_type -> rootdiff.v1.OperationRequest
-	1,  // 8: rootdiff.v1.Operations.DeletePrefixStep:input_type -> rootdiff.v1.OperationRequest
-	1,  // 9: rootdiff.v1.Operations.RevertStep:input_type -> rootdiff.v1.OperationRequest
-	2,  // 10: rootdiff.v1.Operations.GetOperation:output_type -> rootdiff.v1.OperationResponse
-	2,  // 11: rootdiff.v1.Operations.BeginOperation:output_type -> rootdiff.v1.OperationResponse
-	2,  // 12: rootdiff.v1.Operations.WriteStep:output_type -> rootdiff.v1.OperationResponse
-	2,  // 13: rootdiff.v1.Operations.DeletePrefixStep:output_type -> rootdiff.v1.OperationResponse
-	2,  // 14: rootdiff.v1.Operations.RevertStep:output_type -> rootdiff.v1.OperationResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 0: rootdiff.v1.OperationBatchRequest.method:type_name -> rootdiff.v1.OperationMethod
+	4,  // 1: rootdiff.v1.OperationBatchRequest.requests:type_name -> rootdiff.v1.OperationRequest
+	5,  // 2: rootdiff.v1.OperationBatchResponse.responses:type_name -> rootdiff.v1.OperationResponse
+	6,  // 3: rootdiff.v1.RevertTarget.from:type_name -> rootdiff.v1.Root
+	6,  // 4: rootdiff.v1.RevertTarget.to:type_name -> rootdiff.v1.Root
+	3,  // 5: rootdiff.v1.OperationRequest.reverts:type_name -> rootdiff.v1.RevertTarget
+	6,  // 6: rootdiff.v1.OperationRequest.start:type_name -> rootdiff.v1.Root
+	7,  // 7: rootdiff.v1.OperationResponse.error:type_name -> rootdiff.v1.Error
+	4,  // 8: rootdiff.v1.Operations.GetOperation:input_type -> rootdiff.v1.OperationRequest
+	4,  // 9: rootdiff.v1.Operations.BeginOperation:input_type -> rootdiff.v1.OperationRequest
+	4,  // 10: rootdiff.v1.Operations.WriteStep:input_type -> rootdiff.v1.OperationRequest
+	4,  // 11: rootdiff.v1.Operations.DeletePrefixStep:input_type -> rootdiff.v1.OperationRequest
+	4,  // 12: rootdiff.v1.Operations.RevertStep:input_type -> rootdiff.v1.OperationRequest
+	1,  // 13: rootdiff.v1.Operations.CallShards:input_type -> rootdiff.v1.OperationBatchRequest
+	5,  // 14: rootdiff.v1.Operations.GetOperation:output_type -> rootdiff.v1.OperationResponse
+	5,  // 15: rootdiff.v1.Operations.BeginOperation:output_type -> rootdiff.v1.OperationResponse
+	5,  // 16: rootdiff.v1.Operations.WriteStep:output_type -> rootdiff.v1.OperationResponse
+	5,  // 17: rootdiff.v1.Operations.DeletePrefixStep:output_type -> rootdiff.v1.OperationResponse
+	5,  // 18: rootdiff.v1.Operations.RevertStep:output_type -> rootdiff.v1.OperationResponse
+	2,  // 19: rootdiff.v1.Operations.CallShards:output_type -> rootdiff.v1.OperationBatchResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_operations_proto_init() }
@@ -459,13 +633,14 @@ func file_api_rootdiff_v1_operations_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_operations_proto_rawDesc), len(file_api_rootdiff_v1_operations_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   3,
+			NumEnums:      1,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_rootdiff_v1_operations_proto_goTypes,
 		DependencyIndexes: file_api_rootdiff_v1_operations_proto_depIdxs,
+		EnumInfos:         file_api_rootdiff_v1_operations_proto_enumTypes,
 		MessageInfos:      file_api_rootdiff_v1_operations_proto_msgTypes,
 	}.Build()
 	File_api_rootdiff_v1_operations_proto = out.File

@@ -24,6 +24,7 @@ const (
 	Operations_WriteStep_FullMethodName        = "/rootdiff.v1.Operations/WriteStep"
 	Operations_DeletePrefixStep_FullMethodName = "/rootdiff.v1.Operations/DeletePrefixStep"
 	Operations_RevertStep_FullMethodName       = "/rootdiff.v1.Operations/RevertStep"
+	Operations_CallShards_FullMethodName       = "/rootdiff.v1.Operations/CallShards"
 )
 
 // OperationsClient is the client API for Operations service.
@@ -45,6 +46,8 @@ type OperationsClient interface {
 	DeletePrefixStep(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// RevertStep restores the next keys that reverts changed last.
 	RevertStep(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// CallShards runs up to 64 requests of one method concurrently. A step among them selects at most 16 keys.
+	CallShards(ctx context.Context, in *OperationBatchRequest, opts ...grpc.CallOption) (*OperationBatchResponse, error)
 }
 
 type operationsClient struct {
@@ -105,6 +108,16 @@ func (c *operationsClient) RevertStep(ctx context.Context, in *OperationRequest,
 	return out, nil
 }
 
+func (c *operationsClient) CallShards(ctx context.Context, in *OperationBatchRequest, opts ...grpc.CallOption) (*OperationBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationBatchResponse)
+	err := c.cc.Invoke(ctx, Operations_CallShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // OperationsServer is the server API for Operations service.
 // All implementations must embed UnimplementedOperationsServer
 // for forward compatibility.
@@ -124,6 +137,8 @@ type OperationsServer interface {
 	DeletePrefixStep(context.Context, *OperationRequest) (*OperationResponse, error)
 	// RevertStep restores the next keys that reverts changed last.
 	RevertStep(context.Context, *OperationRequest) (*OperationResponse, error)
+	// CallShards runs up to 64 requests of one method concurrently. A step among them selects at most 16 keys.
+	CallShards(context.Context, *OperationBatchRequest) (*OperationBatchResponse, error)
 	mustEmbedUnimplementedOperationsServer()
 }
 
@@ -148,6 +163,9 @@ func (UnimplementedOperationsServer) DeletePrefixStep(context.Context, *Operatio
 }
 func (UnimplementedOperationsServer) RevertStep(context.Context, *OperationRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevertStep not implemented")
+}
+func (UnimplementedOperationsServer) CallShards(context.Context, *OperationBatchRequest) (*OperationBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CallShards not implemented")
 }
 func (UnimplementedOperationsServer) mustEmbedUnimplementedOperationsServer() {}
 func (UnimplementedOperationsServer) testEmbeddedByValue()                    {}
@@ -260,6 +278,24 @@ func _Operations_RevertStep_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operations_CallShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OperationBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperationsServer).CallShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operations_CallShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperationsServer).CallShards(ctx, req.(*OperationBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Operations_ServiceDesc is the grpc.ServiceDesc for Operations service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -286,6 +322,10 @@ var Operations_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevertStep",
 			Handler:    _Operations_RevertStep_Handler,
+		},
+		{
+			MethodName: "CallShards",
+			Handler:    _Operations_CallShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -10,6 +10,8 @@ import (
 const (
 	MaxStepKeys  = 4096
 	MaxStepBytes = 1 << 20 // Keys and values.
+	// MaxOperationBatchRequests bounds the requests of one Operations.CallShards.
+	MaxOperationBatchRequests = 64
 )
 
 // OperationID identifies a bulk write. The zero value means none.

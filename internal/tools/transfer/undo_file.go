@@ -131,9 +131,10 @@ func StartUndoFile(output *os.File, content *UndoFile) (continued *UndoFile, _ e
 }
 
 // FinishUndoFile makes StartUndoFile refuse output, which must be open for appending.
+// It needs no sync: without the line, a repetition continues the operation, and one undo reverts both runs.
 func FinishUndoFile(output *os.File) error {
 	_, err := output.WriteString(finishedLine)
-	return errors.Join(err, output.Sync())
+	return err
 }
 
 func (f *UndoFile) hasSameShards(other *UndoFile) bool {
@@ -159,7 +160,7 @@ func ExplainExpiredStart(err error) error {
 // CheckDeletionContinuation refuses to continue the deletion of prefix in continued at the roots of current,
 // if keys have been stored there in between: that is a deletion of other keys, and one undo would restore both.
 func CheckDeletionContinuation(ctx context.Context, store *client.Client, continued, current *UndoFile, prefix []byte) error {
-	return ExplainExpiredStart(visitShards(ctx, continued.Shards, maxConcurrentShards, func(ctx context.Context, index int, start ShardCursor) error {
+	return ExplainExpiredStart(visitConcurrently(ctx, continued.Shards, maxConcurrentShards, func(ctx context.Context, index int, start ShardCursor) error {
 		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: current.Shards[index].Cursor, Prefixes: [][]byte{prefix}}
 		return store.Diff(ctx, diff, func(page client.Page) error {
 			if slices.ContainsFunc(page.Changes, func(change client.Change) bool { return change.Kind != client.ChangeDelete }) {
