@@ -260,15 +260,14 @@ func (w *Window) SelectRevert(generations []uint64, areEqual func(first, second 
 		return Change, restored
 	}
 	written := w.findLastWrite(len(generations), w.subject)
-	if written == 0 {
+	if w.resolveNode(lastIndex) < written || written == 0 {
 		return Ignore, 0
 	}
 	// The undo of a whole operation considers only the keys that hold its value. One with an end considers those that did so then.
 	if !w.subject.hasEnd && !areEqual(written, lastIndex) {
 		return Ignore, 0
 	}
-	replaced := w.findRestoredNode(written, w.subject)
-	if replaced >= 0 && (w.resolveNode(replaced) == w.resolveNode(lastIndex) || areEqual(replaced, written)) {
+	if replaced := w.findRestoredNode(written, w.subject); replaced >= 0 && areEqual(replaced, written) {
 		return Ignore, 0
 	}
 	return Skip, 0
