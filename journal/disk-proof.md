@@ -46,6 +46,9 @@ All four need a leftover marker and a restored disk. Each has a directed test, w
 The last one is in every release that has the numbers, and no random schedule had found it. My first test of it passed too: the restored
 replica's own pre-vote was refused before a heartbeat arrived. It fails once the replica's outgoing packets are delayed.
 
+The cluster simulation then found a stall, in 7 of 60 seeds. Only one follower had answered the later run, and followers do not hear each
+other, so the restored disk began to recover at the next election, with a voter missing. Followers now report their numbers to the leader.
+
 ## The state machine
 
 Package `multiraft/recovery` has five states and one transition function, `Machine.Step`. The former code kept the same states as a `proof`

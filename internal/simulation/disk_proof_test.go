@@ -165,6 +165,7 @@ func TestRestoredDiskLosesNoAcknowledgedWrite(t *testing.T) {
 			r.startWithWrongClock(lagging)
 			r.readKeys()
 			r.startWithWrongClock(holder)
+			time.Sleep(2 * time.Second) // Only this node may know that the disk is old.
 			r.WaitUntilHealthy()
 			require.True(t, r.readKeys())
 		}

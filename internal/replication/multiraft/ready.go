@@ -58,6 +58,7 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 	if r.leader == r.id {
 		r.beginLeadership()
 	}
+	r.reportRecoveryNumbers()
 	r.restartElectionTimer(previousTerm, previousLeader)
 	r.publishStatus()
 	r.retryReads()

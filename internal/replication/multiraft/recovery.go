@@ -179,9 +179,18 @@ func (r *replica) handleRecoveryNotice(notice recovery.Notice[ReplicaID]) {
 		r.leadership.recoveryNumbersChangedAt = r.worker.now
 	}
 	r.stepRecovery(notice)
+	r.reportRecoveryNumbers()
 }
 
-// sendRecoveryNumbers precedes each heartbeat to a learner, or to a voter that may lack a number.
+// reportRecoveryNumbers tells the leader of recoveries that it may have missed. Followers do not hear each other, so an old
+// disk would otherwise start to recover only at an election, when a voter is missing.
+func (r *replica) reportRecoveryNumbers() {
+	if r.leader != 0 && r.leader != r.id {
+		r.sendRecoveryNumbers(r.leader)
+	}
+}
+
+// sendRecoveryNumbers also precedes each heartbeat to a learner, or to a voter that may lack a number.
 func (r *replica) sendRecoveryNumbers(to ReplicaID) {
 	for _, notice := range r.recoveryRecord.PeerNumbers {
 		if notice.ID != to && r.configuration.IsMember(notice.ID) {

@@ -153,6 +153,29 @@ func TestRestoredDiskCommitsNoStaleTail(t *testing.T) {
 	s.verifyConvergence()
 }
 
+// Only node 3 has answered the later run. If the leader did not learn that, node 2 would start to recover when the leader dies.
+func TestLeaderLearnsARecoveryNumberFromAFollower(t *testing.T) {
+	for _, isLeaderDead := range []bool{false, true} {
+		s := newThreeReplicaSimulator(t, 3)
+		s.kill(2)
+		disk, markerFS := s.copyDisk(2), s.getNode(2).markerFS
+		s.blockedLinks[[2]NodeID{2, 1}] = true
+		if isLeaderDead {
+			s.kill(1)
+		}
+		s.startInContainer(2)
+		s.runFor(time.Second)
+		s.kill(2)
+		s.heal()
+		s.start(1)
+		s.runUntil(time.Minute, "node 1 as the leader", func() bool { return s.findLeader(0) == 1 })
+		s.restoreWithMarker(disk, markerFS)
+		s.runFor(15 * time.Second)
+		s.kill(1)
+		require.True(t, s.tryWrite(0, 10*time.Second), s.describeReplicas())
+	}
+}
+
 func TestRecoveryOutranksTheNumbersThatItsPeersKnow(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	for _, node := range []NodeID{1, 3} {
