@@ -119,6 +119,7 @@ func (c *Client) Close() error {
 	c.refreshMutex.Unlock()
 	if current := c.cluster.Load(); current != nil {
 		current.close(errClosed)
+		current.waitForMembers()
 	}
 	c.pool.Close()
 	return err

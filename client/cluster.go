@@ -36,6 +36,9 @@ type cluster struct {
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
 
+	// memberCount is the number of group members that have yet to leave.
+	memberCount atomic.Int32
+
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.
 	writers atomic.Pointer[[]atomic.Pointer[writerPair]]

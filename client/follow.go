@@ -56,7 +56,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		options.LoadCursors = checker.loadCursors
 	}
 	if options.Group != "" {
-		err = cluster.followGroup(ctx, &options, selection, handler, &unreportedBatches{}, func(context.Context) error { return nil })
+		err = cluster.followGroup(ctx, &options, selection, handler)
 	} else {
 		err = cluster.followSelection(ctx, &options, selection, handler)
 	}

@@ -67,6 +67,8 @@ type followedShard struct {
 	reconciler *reconciler
 	// cursor is the one that the consumer has stored.
 	cursor Cursor
+	// snapshotRoot is set by prepareSnapshot.
+	snapshotRoot wire.Root
 	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress.
 	latest    wire.Root
 	depths    wire.DepthHistory
@@ -206,7 +208,7 @@ func (f *follower) requestPages() {
 		return
 	}
 	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes && f.callCount < pageLimit {
-		if first := f.waiting.getFirst(); first.needsPage() && !f.reserveQuota(first) {
+		if first := f.waiting.getFirst(); first.needsPage() && f.prepareSnapshot(first) && !f.reserveQuota(first) {
 			return
 		}
 		shard := f.waiting.pop()
@@ -224,6 +226,8 @@ func (f *follower) requestPages() {
 			reader.toKind, shard.callDepth = rootUnset, 0
 			if !shard.needsCurrentRoot {
 				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, shard.depths.GetMinimumAfter(reader.from.Generation)
+			} else if f.startsStoredSnapshot(shard) {
+				reader.toKind, reader.to, shard.isResumed = rootExact, shard.snapshotRoot, true
 			}
 		}
 		if shard.readFailureCount > 0 {
@@ -440,7 +444,7 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 	switch {
 	case f.cluster.getError() != nil:
 		f.cancel(f.cluster.getError())
-	case err.Code == apierror.Resnapshot && f.options.AllowResnapshot:
+	case err.Code == apierror.Resnapshot && (f.dropSnapshotRoot(shard) || f.options.AllowResnapshot):
 		// The stored cursor stays the PreviousCursor of the snapshot's first batch.
 		_, _ = shard.reader.seek("")
 		shard.needsCurrentRoot, shard.isResumed = true, false

@@ -98,14 +98,15 @@ func (c *cursorChecker) clearShard(ctx context.Context, shard uint32, cursor Cur
 			return err
 		}
 	}
-	return c.handler(WithCause(ctx, 0), &Batch{Shard: shard, PreviousCursor: cursor, Cursor: c.cluster.buildEmptyCursor(shard, c.selection), Root: tree.EmptyRoot(), Done: true,
-		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.cluster.versionBase})
+	return c.handler(WithCause(ctx, 0), c.cluster.buildEmptyBatch(shard, cursor, c.selection, isSnapshot))
 }
 
-func (c *cluster) buildEmptyCursor(shard uint32, selection *diffSelection) Cursor {
+// buildEmptyBatch returns the snapshot or reconciliation of a vacated shard.
+func (c *cluster) buildEmptyBatch(shard uint32, previousCursor Cursor, selection *diffSelection, isSnapshot bool) *Batch {
 	info := c.newCursorInfo(shard, selection)
 	info.Root = tree.EmptyRoot()
-	return info.encode()
+	return &Batch{Shard: shard, PreviousCursor: previousCursor, Cursor: info.encode(), Root: info.Root, Done: true,
+		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.versionBase}
 }
 
 // isRemovedShardCursor reports whether clearShard issued cursor for a shard that this cluster does not have.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -39,13 +38,26 @@ type Confirmation struct {
 	Group    string
 	Prefixes [][]byte
 	Cursors  []Cursor
-	// Member is the GroupMember of a Follow with NeedsKeepAlive, or empty.
+	// Member is the GroupMember of a Follow with NeedsKeepAlive or of a leaving member, or empty.
 	Member string
+	// IsLeaving declares that Member applies no further batch, so its shards pass on although some are unconfirmed.
+	IsLeaving bool
+}
+
+// BlockedGroupError says that shards of a group with StoreCursors wait for a member that may still apply a batch. OnError
+// receives it every 10 s. Its text has the command that ends the wait.
+type BlockedGroupError struct {
+	Group, Member string
+	Shards        []uint32
+}
+
+func (e *BlockedGroupError) Error() string {
+	return wire.DescribeBlockingMember(e.Group, e.Member, len(e.Shards))
 }
 
 // ConfirmCursors is needed only by a Follow with DeferConfirmation. It fails with ErrNotFound if the group has never had a member.
 func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) error {
-	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member}
+	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member, IsLeaving: confirmation.IsLeaving}
 	for _, cursor := range confirmation.Cursors {
 		if !utf8.ValidString(string(cursor)) {
 			return apierror.New(apierror.InvalidArgument, "cursor %.40q is damaged: expected UTF-8", cursor)
@@ -63,6 +75,21 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 	}
 	request.Cursors = slices.DeleteFunc(request.Cursors, cluster.isRemovedShardCursor)
 	return cluster.confirmCursors(ctx, request)
+}
+
+// RecordRestore tells the cluster that it holds the backup of one that had, itself or through earlier restores, these shard counts.
+// Groups with StoreCursors and AllowResnapshot then clear the shards that it has vacated. It needs the write right for all keys.
+func (c *Client) RecordRestore(ctx context.Context, shardCounts []uint32) error {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	cluster, err := c.getCluster(ctx)
+	if err != nil {
+		return err
+	}
+	return cluster.retryGroupCall(ctx, func(address *string) *Error {
+		_, err := callGroups(ctx, cluster, address, rootdiffv1.GroupsClient.RecordRestore, &rootdiffv1.RecordRestoreRequest{ShardCounts: shardCounts})
+		return err
+	})
 }
 
 func (c *cluster) confirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) error {
@@ -93,7 +120,9 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 }
 
 // isFinalRefusal reports whether err ends retryGroupCall.
-func isFinalRefusal(err *Error) bool { return isPermanent(err.Code) || err.Code == apierror.NotFound }
+func isFinalRefusal(err *Error) bool {
+	return isPermanent(err.Code) || err.Code == apierror.NotFound || err.Code == apierror.ConditionFailed || err.Code == apierror.SlowSubscriber
+}
 
 // callGroups makes one call to the node at *address, or to a relay if that is empty. After a failure
 // *address names another node. method is a method expression of rootdiffv1.GroupsClient.
@@ -137,15 +166,12 @@ func (t *routingTable) drawGroupAddress(failedAddress string) string {
 //
 // Each assignment gets a new follower, once the handlers of the last have returned. Changing the shards of a
 // running follower would save one read per kept shard, but assignments change only when members do.
-//
-// clearVacatedShards runs after the first answer, from which on a handler can confirm cursors to the group. unreported
-// describes the previous cluster on entry, and this one on return if it has answered.
-func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error,
-	unreported *unreportedBatches, clearVacatedShards func(context.Context) error) error {
+func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
+	c.memberCount.Add(1)
+	defer c.memberCount.Add(-1)
 	ctx, cancel := c.bindContext(ctx)
 	m := newGroupMember(c, options, selection.prefixes)
 	m.isProxy = rpc.GetPageQuota(ctx) != nil
-	m.inheritedReceipts = unreported.buildReceipts(c.shardCount, selection.prefixes)
 	// The lease outlasts ctx until the last handler has returned.
 	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	var heartbeats sync.WaitGroup
@@ -154,16 +180,9 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 		endLease()
 		heartbeats.Wait()
 		m.leaveGroup(!errors.Is(context.Cause(ctx), wire.ErrMemberUnreachable))
-		if m.assignmentCount > 0 {
-			*unreported = unreportedBatches{c.shardCount, slices.Collect(maps.Keys(m.unreportedAt))}
-		}
 	}()
 	if !m.waitForAssignment(ctx) {
 		return context.Cause(ctx)
-	}
-	err := clearVacatedShards(ctx)
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
 	}
 	joinedAt := time.Now()
 	for hasLoaded, isAssigned := false, true; isAssigned; isAssigned = m.waitForAssignment(ctx) {
@@ -172,21 +191,30 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 			if options.OnAssign != nil {
 				options.OnAssign(slices.Clone(shards))
 			}
-			if len(shards) == 0 {
-				break
+			shards, err = m.clearVacatedShards(ctx, selection, shards, handler)
+			if err == nil && len(shards) > 0 {
+				var cursors map[uint32]Cursor
+				cursors, err = m.loadInitialCursors(ctx, !hasLoaded && time.Since(joinedAt) < maxFormationDuration)
+				if err != nil {
+					return err
+				}
+				hasLoaded = true
+				err = m.followShards(ctx, selection, shards, cursors, handler)
 			}
-			cursors, loadErr := m.loadInitialCursors(ctx, !hasLoaded && time.Since(joinedAt) < maxFormationDuration)
-			if loadErr != nil {
-				return loadErr
-			}
-			hasLoaded = true
-			err = m.followShards(ctx, selection, shards, cursors, handler)
-			if !errors.Is(err, errReassigned) && !errors.Is(err, errLeaseExpired) {
+			if err != nil && !errors.Is(err, errReassigned) && !errors.Is(err, errLeaseExpired) {
 				return err
 			}
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// waitForMembers gives the group members of a closed cluster the time to leave, so that their shards do not wait for them.
+func (c *cluster) waitForMembers() {
+	ctx, cancel := context.WithTimeout(context.Background(), wire.GroupHeartbeatTimeout)
+	defer cancel()
+	for c.memberCount.Load() > 0 && wait.Sleep(ctx, groupRetryDelay) {
+	}
 }
 
 // waitForAssignment sends the notifications of a member without shards or without a lease. It returns false if ctx ends.
@@ -203,31 +231,48 @@ func (m *groupMember) waitForAssignment(ctx context.Context) bool {
 	}
 }
 
-// sendHeartbeatNotification also reports a coordinator error, so that OnError never runs concurrently with itself.
+// sendHeartbeatNotification also reports the coordinator's errors, so that OnError never runs concurrently with itself.
 func (m *groupMember) sendHeartbeatNotification(staleShards []uint32) {
-	if err := m.takeCoordinatorError(); err != nil {
+	pendingErrors, blockedShards := m.takeNotifications()
+	for _, err := range pendingErrors {
 		m.options.OnError(err)
 	}
 	if m.options.OnHeartbeat != nil {
-		m.options.OnHeartbeat(staleShards)
+		m.options.OnHeartbeat(mergeShards(staleShards, blockedShards))
 	}
 }
 
+// mergeShards returns the sorted union.
+func mergeShards(first, second []uint32) []uint32 {
+	shards := append(slices.Clone(first), second...)
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
 // loadInitialCursors fails at once if isStarting, as Follow does without a group. Other loads, such as a stand-by's first, are retried.
-func (m *groupMember) loadInitialCursors(ctx context.Context, isStarting bool) (map[uint32]Cursor, error) {
+func (m *groupMember) loadInitialCursors(ctx context.Context, isStarting bool) (cursors map[uint32]Cursor, _ error) {
+	err := m.retryConsumerCall(ctx, "load cursors", isStarting, func() (err error) {
+		cursors, err = m.loadCursors(ctx)
+		return err
+	})
+	return cursors, err
+}
+
+// retryConsumerCall repeats a call of the consumer's code, while no follower runs, until it succeeds or ends Follow.
+func (m *groupMember) retryConsumerCall(ctx context.Context, subject string, failsAtOnce bool, call func() error) error {
 	for failureCount := 1; ; failureCount++ {
-		cursors, err := m.loadCursors(ctx)
+		err := call()
 		if err == nil {
-			return cursors, nil
+			return nil
 		}
-		err = fmt.Errorf("load cursors: %w", err)
-		if _, isStop := errors.AsType[stopError](err); isStop || isStarting {
-			return nil, err
+		err = fmt.Errorf("%s: %w", subject, err)
+		if _, isStop := errors.AsType[stopError](err); isStop || failsAtOnce || errors.Is(err, ErrWriteLoop) {
+			return err
 		}
 		m.options.OnError(err)
 		m.sendHeartbeatNotification(m.listStaleShards())
 		if err := wait.SleepOrError(ctx, wait.GetBackoff(failureCount, initialReloadDelay, maxReloadDelay)); err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -262,9 +307,6 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		defer handlers.RUnlock()
 		if ctx.Err() != nil {
 			return StopFollow(context.Cause(ctx))
-		}
-		if m.options.StoreCursors && !m.hasContinuousLease() {
-			return StopFollow(errLeaseExpired)
 		}
 		if m.options.StoreCursors {
 			batch.PreviousCursor = m.cluster.hashCursorPrefixes(batch.PreviousCursor, selection)

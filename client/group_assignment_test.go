@@ -17,17 +17,17 @@ import (
 func TestShardReleasedDuringHeartbeatReturnsWithoutCursor(t *testing.T) {
 	member := newGroupMember(nil, &FollowOptions{Group: "dock"}, nil)
 	assignShards := func(shards ...uint32) {
-		heartbeat, _ := member.buildHeartbeat(false)
-		member.adoptAssignment(heartbeat, 0, &rootdiffv1.GroupAssignment{Shards: shards}, time.Now())
+		heartbeat := member.buildHeartbeat(false)
+		member.adoptAssignment(heartbeat, &rootdiffv1.GroupAssignment{Shards: shards}, time.Now())
 	}
 	assignShards(0, 1)
 	for _, shard := range member.takeAssignment() {
 		require.NoError(t, member.handleBatch(t.Context(), &Batch{Shard: shard, Cursor: "applied"}, func(context.Context, *Batch) error { return nil }))
 	}
 	assignShards(0)
-	inFlight, _ := member.buildHeartbeat(false)
+	inFlight := member.buildHeartbeat(false)
 	require.Equal(t, []uint32{0}, member.takeAssignment())
-	member.adoptAssignment(inFlight, 0, &rootdiffv1.GroupAssignment{Shards: []uint32{0, 1}}, time.Now())
+	member.adoptAssignment(inFlight, &rootdiffv1.GroupAssignment{Shards: []uint32{0, 1}}, time.Now())
 	assignShards(0, 1)
 
 	require.Equal(t, []uint32{0, 1}, member.takeAssignment())

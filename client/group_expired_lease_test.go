@@ -48,7 +48,7 @@ func testPauseBeyondTheRetention(t *testing.T, storesCursors, hasSuccessor bool)
 
 	var cursor client.Cursor
 	var hasTakenOver atomic.Bool
-	options := client.FollowOptions{Group: "dock", StoreCursors: storesCursors, Concurrency: 1, OnError: func(error) {}}
+	options := client.FollowOptions{Group: "dock", StoreCursors: storesCursors, FencedSink: storesCursors, Concurrency: 1, OnError: func(error) {}}
 	successorOptions := options
 	successorOptions.AllowResnapshot, options.GroupMember = true, "paused"
 	if !storesCursors {

@@ -3,10 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
-	mathrand "math/rand/v2"
+	"math"
+	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -20,79 +22,88 @@ import (
 const (
 	// heartbeatsPerConfirmation makes a member send its cursors every 2 s.
 	heartbeatsPerConfirmation = 4
-	// coordinatorErrorInterval is the time without a coordinator after which OnError is called, and between those calls.
+	// coordinatorErrorInterval is the time without a coordinator after which OnError is called, and between the calls for one cause.
 	coordinatorErrorInterval = 10 * time.Second
 )
 
-// groupMember is the lease of one Follow in a consumer group. It belongs to one cluster.
+// groupMember is the membership of one Follow in a consumer group. It belongs to one cluster.
 //
 // Its heartbeats list the shards of the last assignment and those that a follower still reads. The
 // coordinator passes a shard on when a heartbeat omits it, and that heartbeat carries its last cursor.
 type groupMember struct {
-	cluster        *cluster
-	options        *FollowOptions
-	prefixes       [][]byte
-	id             string
-	firstRequestID uint64
+	cluster   *cluster
+	options   *FollowOptions
+	prefixes  [][]byte
+	id        string
+	processID uint64
 	// isProxy is true if a node runs the member for a gRPC or HTTP stream.
 	isProxy bool
-	// inheritedReceipts report batches of a replaced cluster, in every heartbeat until one is answered.
-	inheritedReceipts []string
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
 
 	mutex sync.Mutex // Guards the fields below.
-	// The lists are sorted and immutable. assignmentCount is the number of answered heartbeats.
-	assignedShards, followedShards []uint32
-	assignmentCount                int
+	// The lists are sorted and immutable. blockedShards wait for another member, or for a confirmation.
+	assignedShards, followedShards, blockedShards []uint32
+	answerCount                                   uint64
 	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
 	// the coordinator has it. With StoreCursors, leases takes its place.
-	cursors       map[uint32]Cursor
-	leases        wire.LeaseTable
-	finalReceipts finalReceipts
-	// unreportedAt has, by shard, the end of the last of the unreportedBatches.
-	unreportedAt map[uint32]time.Time
-	// formatVersion is the highest of any answer. The client's topology is refreshed only after a failure, so it may predate an upgrade.
-	formatVersion uint32
-	// leaseEnd is the earliest time at which the coordinator may pass the shards on.
+	cursors map[uint32]Cursor
+	leases  wire.LeaseTable
+	// deliveredGenerations has, without StoreCursors, the HeldLease.delivered_position of the shards in cursors.
+	deliveredGenerations map[uint32]uint64
+	// newestRoots has, with StoreCursors, the latest target that the handler got of each shard.
+	newestRoots map[uint32]wire.Root
+	// handlerStarts has the start of each running handler call, by shard.
+	handlerStarts map[uint32]time.Time
+	// leaseEnd is the earliest time at which the membership may expire.
 	leaseEnd time.Time
-	// needsRestart is true until the next follower: from scheduleRestartIfLeaseExpired or, with StoreCursors, from a rewind or the
-	// renewal of an expired lease.
+	// needsRestart is true until the next follower: from scheduleRestartIfLeaseExpired or, with StoreCursors, from a new lease of a
+	// followed shard or the renewal of an expired membership.
 	needsRestart bool
-	// hasLeaseGap is true from the renewal of an expired lease until the next follower.
+	// hasLeaseGap is true from the renewal of an expired membership until the next follower.
 	hasLeaseGap bool
 	// hasFailedBatch is true, with DeferConfirmation, from a handler error until the next load of the cursors. The consumer
 	// may have discarded every batch that it had not stored.
 	hasFailedBatch bool
-	// coordinatorError awaits OnError.
-	coordinatorError error
+	// pendingErrors await OnError. blockedErrorAt is when they last named the blocking members.
+	pendingErrors  []error
+	blockedErrorAt time.Time
 }
 
 func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte) *groupMember {
-	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: cmp.Or(options.GroupMember, rand.Text()), firstRequestID: mathrand.Uint64(),
-		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, finalReceipts: finalReceipts{},
-		unreportedAt: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
+	id := options.GroupMember
+	if id == "" {
+		hostname, _ := os.Hostname() // The ID is unique without it.
+		id = wire.GenerateMemberID(fmt.Sprintf("%.48s-%d", hostname, os.Getpid()))
+	}
+	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: id, processID: 1 + rand.Uint64N(math.MaxUint64),
+		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, deliveredGenerations: map[uint32]uint64{},
+		newestRoots: map[uint32]wire.Root{}, handlerStarts: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
-// runHeartbeats renews the lease until ctx ends or a node refuses the member. It stays with one node while that answers.
+// runHeartbeats renews the membership until ctx ends or a node refuses the member. It stays with one node while that answers.
 func (m *groupMember) runHeartbeats(ctx context.Context) error {
 	var address string
+	var replacedProcessID uint64
 	answeredAt := time.Now()
 	for heartbeatCount, failureCount := 0, 0; ; heartbeatCount++ {
 		startedAt := time.Now()
-		heartbeat, endedLeaseCount := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
-		assignment, err := callGroups(ctx, m.cluster, &address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+		heartbeat := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
+		heartbeat.ReplacedProcessId = replacedProcessID
+		assignment, err := m.sendHeartbeat(ctx, &address, heartbeat)
 		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
 		switch {
+		case assignment.GetOtherProcessId() != 0:
+			replacedProcessID, delay = assignment.OtherProcessId, 0
 		case err == nil:
-			m.adoptAssignment(heartbeat, endedLeaseCount, assignment, startedAt)
+			m.adoptAssignment(heartbeat, assignment, startedAt)
 			failureCount, answeredAt = 0, time.Now()
 			if assignment.NextHeartbeatMs != 0 {
 				delay = min(delay, time.Duration(assignment.NextHeartbeatMs)*time.Millisecond)
 			}
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case isPermanent(err.Code):
+		case isFinalRefusal(err):
 			return err
 		default:
 			failureCount++
@@ -100,7 +111,8 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 			if time.Since(answeredAt) >= coordinatorErrorInterval {
 				answeredAt = time.Now()
 				m.mutex.Lock()
-				m.coordinatorError = fmt.Errorf("group %q cannot reach its coordinator, so this member cannot renew the lease of its %d shards: %w", heartbeat.Group, len(heartbeat.Shards), err)
+				m.pendingErrors = []error{fmt.Errorf("group %q cannot reach its coordinator, so this member cannot renew the lease of its %d shards: %w",
+					heartbeat.Group, len(heartbeat.Shards), err)}
 				m.mutex.Unlock()
 			}
 		}
@@ -116,46 +128,55 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 // leaveGroup confirms the last cursors, and passes the shards on unless the member has a fixed ID and may return.
 func (m *groupMember) leaveGroup(mayReturn bool) {
 	m.mutex.Lock()
-	m.activateLeases(nil)
+	m.leases.EndLeases()
 	m.mutex.Unlock()
-	heartbeat, _ := m.buildHeartbeat(true)
-	heartbeat.IsLeaving, heartbeat.IsDisconnected = m.options.GroupMember == "" || !mayReturn, true
-	if !heartbeat.IsLeaving && len(heartbeat.Cursors) == 0 && len(heartbeat.FinalReceipts) == 0 {
+	heartbeat := m.buildHeartbeat(true)
+	heartbeat.IsLeaving, heartbeat.IsLast = wire.IsGeneratedMemberID(m.id) || !mayReturn, m.options.StoreCursors
+	if !heartbeat.IsLeaving && !heartbeat.IsLast && len(heartbeat.Cursors) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(m.cluster.lifetime, wire.GroupHeartbeatTimeout)
+	// An exclusive lease never expires, so its release may have to outlast an election.
+	timeout, hasExclusiveLeases := wire.GroupHeartbeatTimeout, m.options.StoreCursors && !m.options.FencedSink && len(heartbeat.Leases) > 0
+	if hasExclusiveLeases {
+		timeout = max(timeout, m.cluster.client.config.Timeout)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.cluster.lifetime), timeout)
 	defer cancel()
-	// If it fails, the lease expires.
-	_ = m.cluster.retryGroupCall(ctx, func(address *string) *Error {
-		_, err := callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+	err := m.cluster.retryGroupCall(ctx, func(address *string) *Error {
+		_, err := m.sendHeartbeat(ctx, address, heartbeat)
 		return err
 	})
+	if hasExclusiveLeases && errors.Is(err, ErrUnavailable) {
+		m.options.OnError(fmt.Errorf("leave the group: %w; %w", err, &BlockedGroupError{Group: heartbeat.Group, Member: m.id, Shards: heartbeat.Shards}))
+	}
 }
 
-func (m *groupMember) buildHeartbeat(hasAllCursors bool) (heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int) {
+func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
+	return callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+}
+
+func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	heartbeat = &rootdiffv1.GroupHeartbeat{Group: m.options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: m.options.NeedsKeepAlive,
-		Shards:        slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.assignedShards, m.followedShards)))),
-		StoresCursors: m.options.StoreCursors, NeedsLeases: hasAllCursors, RequestId: m.firstRequestID + uint64(m.assignmentCount), FinalReceipts: m.finalReceipts.listReceipts()}
-	heartbeat.Cursors, endedLeaseCount = m.leases.ListReceipts(hasAllCursors)
-	// Before format version 3 no lease is ever settled, so each would cause a rewind.
-	mayHaveLostShards := m.needsRestart || !time.Now().Before(m.leaseEnd) || !slices.Equal(m.assignedShards, m.followedShards)
-	if m.options.StoreCursors && mayHaveLostShards && len(m.followedShards) > 0 && m.formatVersion >= wire.FormatVersion3 {
-		heartbeat.OpenLeases = m.leases.ListActiveLeases()
+	options := m.options
+	heartbeat := &rootdiffv1.GroupHeartbeat{
+		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive, Shards: mergeShards(m.assignedShards, m.followedShards),
+		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, AllowsResnapshot: options.AllowResnapshot,
+		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
+	}
+	for _, startedAt := range m.handlerStarts {
+		heartbeat.IsStalled = heartbeat.IsStalled || time.Since(startedAt) >= wire.GroupStallTimeout
+	}
+	m.leases.AddToHeartbeat(heartbeat, options.DeferConfirmation)
+	for shard, generation := range m.deliveredGenerations {
+		heartbeat.Leases = append(heartbeat.Leases, &rootdiffv1.HeldLease{Shard: shard, DeliveredPosition: generation})
 	}
 	for shard, cursor := range m.cursors {
-		if cursor != "" && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
+		if cursor != "" && !options.DeferConfirmation && (hasAllCursors || !containsShard(heartbeat.Shards, shard)) {
 			heartbeat.Cursors = append(heartbeat.Cursors, string(cursor))
 		}
 	}
-	if m.options.DeferConfirmation {
-		heartbeat.Cursors, heartbeat.IsConfirmationOptional = nil, m.isProxy && !m.options.StoreCursors
-	}
-	if m.assignmentCount == 0 {
-		heartbeat.Cursors = append(heartbeat.Cursors, m.inheritedReceipts...)
-	}
-	return heartbeat, endedLeaseCount
+	return heartbeat
 }
 
 func containsShard(sortedShards []uint32, shard uint32) bool {
@@ -163,26 +184,43 @@ func containsShard(sortedShards []uint32, shard uint32) bool {
 	return found
 }
 
-func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, endedLeaseCount int, assignment *rootdiffv1.GroupAssignment, sentAt time.Time) {
+func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	maps.DeleteFunc(m.cursors, func(shard uint32, _ Cursor) bool { return !containsShard(heartbeat.Shards, shard) })
+	maps.DeleteFunc(m.deliveredGenerations, func(shard uint32, _ uint64) bool { return !containsShard(heartbeat.Shards, shard) })
 	// A shard that was released while heartbeat was in flight stays released until a heartbeat has omitted it. Its cursor and lease
 	// end with that heartbeat, so it returns like any other gained shard.
 	shards := slices.DeleteFunc(slices.Clone(assignment.Shards), func(shard uint32) bool {
 		return containsShard(heartbeat.Shards, shard) && !containsShard(m.assignedShards, shard) && !containsShard(m.followedShards, shard)
 	})
-	maps.DeleteFunc(m.unreportedAt, func(_ uint32, handledAt time.Time) bool { return handledAt.Before(sentAt) })
-	m.finalReceipts.deleteReceipts(assignment.ConfirmedReceipts)
-	isRewound := m.leases.AdoptLeases(assignment.Leases, endedLeaseCount)
-	m.assignmentCount++
-	m.formatVersion = max(m.formatVersion, assignment.FormatVersion)
-	m.needsRestart = m.needsRestart || isRewound || m.options.StoreCursors && len(m.followedShards) > 0 && !time.Now().Before(m.leaseEnd)
-	m.hasLeaseGap = m.hasLeaseGap || !time.Now().Before(m.leaseEnd)
-	m.leaseEnd = sentAt.Add(wire.GroupLeaseDuration)
-	if m.assignmentCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
+	hasExpired := !time.Now().Before(m.leaseEnd)
+	if m.options.StoreCursors {
+		var hasNewLease bool
+		shards, hasNewLease = m.leases.AdoptLeases(heartbeat, assignment.Leases)
+		m.needsRestart = m.needsRestart || hasNewLease || hasExpired && len(m.followedShards) > 0
+	}
+	m.answerCount++
+	m.hasLeaseGap, m.leaseEnd = m.hasLeaseGap || hasExpired, sentAt.Add(wire.GroupLeaseDuration)
+	m.recordBlockingMembers(assignment.BlockingMembers)
+	if m.answerCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
 		m.assignedShards = shards
 		wait.Notify(m.isReassigned)
+	}
+}
+
+// recordBlockingMembers requires the mutex.
+func (m *groupMember) recordBlockingMembers(blockers []*rootdiffv1.BlockingMember) {
+	isErrorDue := len(blockers) > 0 && (len(m.blockedShards) == 0 || time.Since(m.blockedErrorAt) >= coordinatorErrorInterval)
+	if isErrorDue {
+		m.pendingErrors, m.blockedErrorAt = nil, time.Now()
+	}
+	m.blockedShards = nil
+	for _, blocker := range blockers {
+		m.blockedShards = mergeShards(m.blockedShards, blocker.Shards)
+		if isErrorDue && blocker.Member != "" {
+			m.pendingErrors = append(m.pendingErrors, &BlockedGroupError{Group: m.options.Group, Member: blocker.Member, Shards: blocker.Shards})
+		}
 	}
 }
 
@@ -194,27 +232,8 @@ func (m *groupMember) takeAssignment() []uint32 {
 		wait.Notify(m.isReleased)
 	}
 	m.followedShards, m.needsRestart, m.hasLeaseGap = m.assignedShards, false, false
-	m.activateLeases(m.followedShards)
+	m.leases.ActivateLeases()
 	return m.followedShards
-}
-
-// activateLeases ends the leases of all other shards. The caller holds the mutex, and no handler may be running.
-func (m *groupMember) activateLeases(shards []uint32) {
-	if !m.options.StoreCursors {
-		return
-	}
-	ended := m.leases.ActivateLeases(shards)
-	if len(ended) > 0 && m.formatVersion >= wire.FormatVersion3 {
-		m.finalReceipts.addReceipts(ended)
-	}
-}
-
-// hasContinuousLease reports whether the lease has not expired since takeAssignment. A member that is cut off thus applies
-// at most one batch per shard that only its receipt can undo.
-func (m *groupMember) hasContinuousLease() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return !m.needsRestart && time.Now().Before(m.leaseEnd)
 }
 
 // scheduleRestartIfLeaseExpired reports whether the next answer to a heartbeat restarts the follower. If the lease has expired since
@@ -238,70 +257,66 @@ func (m *groupMember) listStaleShards() []uint32 {
 	return shards
 }
 
-func (m *groupMember) takeCoordinatorError() error {
+func (m *groupMember) takeNotifications() (pendingErrors []error, blockedShards []uint32) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	err := m.coordinatorError
-	m.coordinatorError = nil
-	return err
+	pendingErrors, m.pendingErrors = m.pendingErrors, nil
+	return pendingErrors, m.blockedShards
+}
+
+// admitBatch applies with StoreCursors, and requires the mutex. It fails with errLeaseExpired unless the membership has been renewed
+// without a gap since takeAssignment.
+//
+// If all disks are restored from images, the stored cursors go back with the shards, and the versions too. Only this member can
+// tell that the copy is ahead of them, and only a copy without versions is repaired by a snapshot.
+func (m *groupMember) admitBatch(batch *Batch) error {
+	target, newest := wire.Root{Position: batch.Position, Hash: batch.Root}, m.newestRoots[batch.Shard]
+	switch {
+	case m.needsRestart || !time.Now().Before(m.leaseEnd):
+		return errLeaseExpired
+	case newest.Generation == 0 || target.Covers(newest) || batch.SnapshotBegin && !m.options.FencedSink || batch.ReconciliationBegin:
+		m.newestRoots[batch.Shard] = target
+	case batch.CaughtUp:
+		return apierror.New(apierror.Resnapshot, `shard %d went back in time: its position is %s, and this member has delivered %s; `+
+			`empty the copy, run "rootdiff consumer remove" for group %q and start again`, batch.Shard, target.Position, newest.Position, m.options.Group)
+	}
+	return nil
 }
 
 // handleBatch calls handler and records the result.
 func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler func(context.Context, *Batch) error) error {
-	shard, cursor, mayChangeCopy := batch.Shard, batch.Cursor, len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd
-	if m.options.StoreCursors && batch.SnapshotBegin {
-		err := m.clearStoredCursor(ctx, shard)
-		if err != nil {
-			return err
-		}
-	}
-	if m.options.StoreCursors && m.options.DeferConfirmation {
-		m.mutex.Lock()
-		receipts, err := m.finalReceipts.buildCursor(m.leases.GetReceipt(shard).AddBatch(string(cursor), mayChangeCopy))
-		m.mutex.Unlock()
-		if err != nil {
+	shard, receipt := batch.Shard, wire.Receipt{Cursor: string(batch.Cursor)}
+	needsConfirmation := m.options.DeferConfirmation && (len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd || batch.ReconciliationBegin)
+	m.mutex.Lock()
+	lease := m.leases.GetLease(shard)
+	if lease != nil {
+		if err := m.admitBatch(batch); err != nil {
+			m.mutex.Unlock()
 			return StopFollow(err)
 		}
-		batch.Cursor = receipts
+		receipt = lease.NewReceipt(receipt.Cursor)
+	}
+	m.handlerStarts[shard] = time.Now()
+	m.mutex.Unlock()
+	if lease != nil && m.options.DeferConfirmation {
+		batch.Cursor = Cursor(receipt.String())
 	}
 	err := handler(ctx, batch)
-	if err != nil {
-		cursor = ""
-	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.hasFailedBatch = m.hasFailedBatch || err != nil && m.options.DeferConfirmation
-	if m.options.StoreCursors {
-		m.leases.RecordBatch(shard, string(cursor), mayChangeCopy)
-		if mayChangeCopy {
-			m.unreportedAt[shard] = time.Now()
+	delete(m.handlerStarts, shard)
+	switch {
+	case err != nil:
+		m.hasFailedBatch = m.hasFailedBatch || m.options.DeferConfirmation
+	case lease != nil:
+		lease.RecordBatch(receipt, needsConfirmation)
+	default:
+		m.cursors[shard] = Cursor(receipt.Cursor)
+		if needsConfirmation {
+			m.deliveredGenerations[shard] = getOldestGeneration(m.cursors[shard])
 		}
-	} else if err == nil {
-		m.cursors[shard] = cursor
 	}
 	return err
-}
-
-// clearStoredCursor precedes the first batch of a snapshot, after which no earlier cursor describes the copy.
-func (m *groupMember) clearStoredCursor(ctx context.Context, shard uint32) error {
-	m.mutex.Lock()
-	receipt := m.leases.GetReceipt(shard)
-	m.mutex.Unlock()
-	// After DiscardUnconfirmed the member may have no cursor, although its consumer has confirmed a batch or is about to.
-	if receipt.Cursor == "" && receipt.BatchCount == 0 {
-		return nil
-	}
-	err := m.cluster.confirmCursors(ctx, &rootdiffv1.ConfirmCursorsRequest{Group: m.options.Group, Prefixes: m.prefixes, Cursors: []string{receipt.ResetCursor().String()}})
-	if err != nil {
-		return fmt.Errorf("clear the stored cursor: %w", err)
-	}
-	m.mutex.Lock()
-	m.leases.RecordReset(shard)
-	m.mutex.Unlock()
-	if !m.hasContinuousLease() {
-		return StopFollow(errLeaseExpired)
-	}
-	return nil
 }
 
 // loadCursors returns the cursors from which the followed shards continue.
@@ -309,16 +324,17 @@ func (m *groupMember) loadCursors(ctx context.Context) (map[uint32]Cursor, error
 	if m.options.LoadCursors == nil {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		if m.hasFailedBatch {
-			m.leases.DiscardUnconfirmed()
-		}
-		m.hasFailedBatch = false
 		cursors := maps.Clone(m.cursors)
-		if m.options.StoreCursors {
-			for _, shard := range m.followedShards {
-				cursors[shard] = Cursor(m.leases.GetReceipt(shard).Cursor)
+		for _, shard := range m.followedShards {
+			lease := m.leases.GetLease(shard)
+			if lease != nil && m.hasFailedBatch {
+				lease.DiscardUnconfirmed()
+			}
+			if lease != nil && !lease.Position.StartsSnapshot {
+				cursors[shard] = Cursor(lease.Position.Cursor)
 			}
 		}
+		m.hasFailedBatch = false
 		return cursors, nil
 	}
 	m.mutex.Lock()

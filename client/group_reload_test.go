@@ -16,8 +16,8 @@ func TestDeferringMemberResumesFromStoredCursorAfterHandlerError(t *testing.T) {
 	for _, options := range []FollowOptions{{LoadCursors: loadCursors}, {StoreCursors: true}} {
 		options.Group, options.DeferConfirmation = "billing", true
 		member := newGroupMember(nil, &options, nil)
-		heartbeat, _ := member.buildHeartbeat(true)
-		member.adoptAssignment(heartbeat, 0, &rootdiffv1.GroupAssignment{Shards: []uint32{0}, Leases: []*rootdiffv1.ShardLease{{Id: 1, Cursor: "stored"}}}, time.Now())
+		heartbeat := member.buildHeartbeat(true)
+		member.adoptAssignment(heartbeat, &rootdiffv1.GroupAssignment{Shards: []uint32{0}, Leases: []*rootdiffv1.ShardLease{{Id: 1, Cursor: new("stored")}}}, time.Now())
 		member.takeAssignment()
 		requireCursorAfter := func(handlerError error, expected Cursor) {
 			err := member.handleBatch(t.Context(), &Batch{Cursor: "queued"}, func(context.Context, *Batch) error { return handlerError })

@@ -54,6 +54,11 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
+      - alert: RootdiffGroupBlocked
+        expr: rootdiff_cluster_blocked_groups > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} consumer groups wait for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
       - alert: RootdiffCursorExpiring
         expr: rootdiff_cluster_max_unheld_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
         labels: {severity: page}

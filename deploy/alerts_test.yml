@@ -20,6 +20,7 @@ tests:
       - {series: rootdiff_cluster_max_hold_usage_ratio, values: 0.7x9 0.8x120}
       - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
       - {series: rootdiff_cluster_offline_consumers, values: 0x9 3x120}
+      - {series: rootdiff_cluster_blocked_groups, values: 0x9 2x120}
       - {series: rootdiff_retention_seconds, values: 86400x130}
       - {series: rootdiff_disk_free_bytes, values: 1000x9 1000-5x120}
       - {series: rootdiff_disk_reserve_bytes, values: 100x130}
@@ -91,6 +92,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "3 consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
+      - {alertname: RootdiffGroupBlocked, eval_time: 9m}
+      - alertname: RootdiffGroupBlocked
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 consumer groups wait for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
       - {alertname: RootdiffCursorExpiring, eval_time: 9m}
       - alertname: RootdiffCursorExpiring
         eval_time: 2h

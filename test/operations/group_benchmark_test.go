@@ -51,7 +51,7 @@ func (m *benchmarkMember) run(ctx context.Context, b *testing.B, endpoints []str
 		return
 	}
 	defer store.Close()
-	err = store.Follow(ctx, client.FollowOptions{Group: fmt.Sprint("fleet", m.groupIndex), StoreCursors: true, OnError: func(error) {}, OnAssign: func(shards []uint32) {
+	err = store.Follow(ctx, client.FollowOptions{Group: fmt.Sprint("fleet", m.groupIndex), StoreCursors: true, FencedSink: true, OnError: func(error) {}, OnAssign: func(shards []uint32) {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.assignmentCount++

@@ -28,13 +28,14 @@ func dropIncomingPackets(t *testing.T, connection net.Conn) {
 
 func TestHTTPMemberOnALostMachineLosesItsShards(t *testing.T) {
 	log := newEventLog(startCluster(t, localcluster.Config{ShardCount: 12}))
+	log.isFenced = true
 	log.startGoMember("a")
 	for _, parameters := range []string{"", "&member=fixed"} {
 		log.waitForBalance("a")
 		connection, err := net.Dial("tcp", log.Nodes()[0].HTTPAddress)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = connection.Close() })
-		_, err = fmt.Fprintf(connection, "GET /v1/follow?group=billing&prefix=events/%s HTTP/1.1\r\nHost: localhost\r\n\r\n", parameters)
+		_, err = fmt.Fprintf(connection, "GET /v1/follow?group=billing&prefix=events/&fenced_sink=true%s HTTP/1.1\r\nHost: localhost\r\n\r\n", parameters)
 		require.NoError(t, err)
 		go func() { _, _ = io.Copy(io.Discard, connection) }()
 		log.waitUntil(func(collect *assert.CollectT) {

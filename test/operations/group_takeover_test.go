@@ -6,13 +6,11 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
@@ -43,7 +41,7 @@ func TestSuccessorDeliversKeysThatChangedBack(t *testing.T) {
 			}
 			require.NoError(t, err)
 		}
-		stop := c.startFollower(client.FollowOptions{Group: "billing", StoreCursors: true, DeferConfirmation: losesCursors}, applyBatch)
+		stop := c.startFollower(client.FollowOptions{Group: "billing", GroupMember: "billing-1", StoreCursors: true, DeferConfirmation: losesCursors}, applyBatch)
 		defer stop()
 		c.waitUntil(func(collect *assert.CollectT) {
 			mutex.Lock()
@@ -55,45 +53,4 @@ func TestSuccessorDeliversKeysThatChangedBack(t *testing.T) {
 	writeAndFollow(original, false)
 	writeAndFollow(map[string]string{"added": "b", "updated": "b"}, true)
 	writeAndFollow(original, false)
-}
-
-func TestLateConfirmationRepairsTheCopy(t *testing.T) {
-	c := startCluster(t, localcluster.Config{ShardCount: 1})
-	store := c.newClient()
-	var copied atomic.Value
-	applyBatch := func(_ context.Context, batch *client.Batch) error {
-		for _, change := range batch.Changes {
-			copied.Store(string(change.Value))
-		}
-		return nil
-	}
-	putValue := func(value string) {
-		_, err := store.Put(c.newContext(), []byte("parcel"), []byte(value))
-		require.NoError(t, err)
-	}
-	waitForValue := func(expected string) {
-		c.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, expected, copied.Load()) })
-	}
-	connection, err := c.Nodes()[0].DialListener()
-	require.NoError(t, err)
-	defer connection.Close()
-	putValue("loaded")
-	streamContext, endStream := context.WithCancel(c.newContext())
-	defer endStream()
-	stream, err := v1.NewStoreClient(connection).Follow(streamContext, &v1.FollowRequest{Group: "billing"})
-	require.NoError(t, err)
-	var response *v1.FollowResponse
-	for len(response.GetBatches()) == 0 {
-		response, err = stream.Recv()
-		require.NoError(t, err)
-	}
-	endStream()
-	putValue("delivered")
-	defer c.startFollower(client.FollowOptions{Group: "billing", StoreCursors: true}, applyBatch)()
-	waitForValue("delivered")
-
-	copied.Store(string(response.Batches[0].Changes[0].Value))
-	_, err = v1.NewGroupsClient(connection).ConfirmCursors(c.newContext(), &v1.ConfirmCursorsRequest{Group: "billing", Cursors: []string{response.Batches[0].Cursor}})
-	require.NoError(t, err)
-	waitForValue("delivered")
 }

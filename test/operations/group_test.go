@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -35,6 +36,8 @@ type eventLog struct {
 	*cluster
 	store        *client.Client
 	writtenCount int
+	// isFenced applies to the members that start later.
+	isFenced bool
 
 	mutex          sync.Mutex // Guards the fields below.
 	deliveryCounts map[string]int
@@ -100,7 +103,7 @@ func (l *eventLog) waitUntilConfirmed() {
 }
 
 func (l *eventLog) startGoMember(member string) (stop func()) {
-	options := client.FollowOptions{Group: "billing", Prefixes: [][]byte{[]byte(eventPrefix)}, StoreCursors: true, Concurrency: 2,
+	options := client.FollowOptions{Group: "billing", Prefixes: [][]byte{[]byte(eventPrefix)}, StoreCursors: true, FencedSink: l.isFenced, Concurrency: 2,
 		OnAssign: func(shards []uint32) { l.recordShards(member, shards) }, OnError: func(error) {}}
 	return l.startFollower(options, func(_ context.Context, batch *client.Batch) error {
 		for _, change := range batch.Changes {
@@ -148,37 +151,71 @@ func TestGroupKeepsShardsAndCursorsAcrossCoordinators(t *testing.T) {
 	require.Equal(t, expectedRepeatCount, log.writeAndAwaitEvents())
 }
 
-func TestKilledCLIMemberIsReplaced(t *testing.T) {
-	c := startCluster(t, localcluster.Config{ShardCount: 12})
-	log := newEventLog(c)
-	log.startGoMember("a")
-	command := exec.CommandContext(t.Context(), clustertest.GetBinary(t), "follow", "--group", "billing", "--prefix", eventPrefix, "--endpoints", c.Endpoints()[0])
-	stdout, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
+// startCLIMember records the keys that the command prints into a pipe. It passes the cursors on to "consumer confirm".
+func (l *eventLog) startCLIMember() (kill func()) {
+	newCommand := func(arguments ...string) *exec.Cmd {
+		return exec.CommandContext(l.t.Context(), clustertest.GetBinary(l.t), append(arguments, "--prefix", eventPrefix, "--endpoints", l.Endpoints()[0])...)
+	}
+	follow := newCommand("follow", "--group=billing", "--defer-confirmation", fmt.Sprint("--fenced-sink=", l.isFenced))
+	confirm := newCommand("consumer", "confirm", "billing")
+	lines, err := follow.StdoutPipe()
+	require.NoError(l.t, err)
+	finishedLines, err := confirm.StdinPipe()
+	require.NoError(l.t, err)
+	require.NoError(l.t, errors.Join(follow.Start(), confirm.Start()))
 	var reader sync.WaitGroup
 	reader.Go(func() {
-		for decoder := json.NewDecoder(stdout); ; {
-			var change struct{ Key string }
-			if decoder.Decode(&change) != nil {
+		defer finishedLines.Close()
+		for decoder := json.NewDecoder(lines); ; {
+			var line struct{ Key, Cursor string }
+			if decoder.Decode(&line) != nil {
 				return
-			} else if change.Key != "" {
-				log.recordKey(change.Key)
+			} else if line.Key != "" {
+				l.recordKey(line.Key)
+			} else {
+				fmt.Fprintln(finishedLines, line.Cursor)
 			}
 		}
 	})
-	c.waitUntil(func(collect *assert.CollectT) {
-		assert.Regexp(collect, "2 members", c.requireExitCode(0, "consumer", "list"))
-	})
-	require.Zero(t, log.writeAndAwaitEvents())
-	log.waitUntilConfirmed()
-	time.Sleep(3 * time.Second) // The list may have predated the events.
-	require.NoError(t, command.Process.Signal(syscall.SIGKILL))
-	killedAt := time.Now()
-	reader.Wait()
-	require.Error(t, command.Wait())
-	require.Zero(t, log.writeAndAwaitEvents())
-	t.Logf("the shards were read again after %s", time.Since(killedAt))
+	return func() {
+		require.NoError(l.t, follow.Process.Signal(syscall.SIGKILL))
+		reader.Wait()
+		require.Error(l.t, follow.Wait())
+		require.NoError(l.t, confirm.Wait())
+	}
+}
+
+func TestKilledCLIMemberIsReplaced(t *testing.T) {
+	for name, isFenced := range map[string]bool{"fenced": true, "after its removal": false} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, localcluster.Config{ShardCount: 12})
+			log := newEventLog(c)
+			log.isFenced = isFenced
+			log.startGoMember("a")
+			kill := log.startCLIMember()
+			c.waitUntil(func(collect *assert.CollectT) {
+				log.mutex.Lock()
+				defer log.mutex.Unlock()
+				assert.Len(collect, log.shardsByMember["a"], 6)
+			})
+			require.Zero(t, log.writeAndAwaitEvents())
+			log.waitUntilConfirmed()
+			time.Sleep(3 * time.Second) // The list may have predated the events.
+			kill()
+			killedAt := time.Now()
+			if !isFenced {
+				var removal []string
+				c.waitUntil(func(collect *assert.CollectT) {
+					_, text, found := strings.Cut(c.requireExitCode(0, "consumer", "list"), "run: rootdiff ")
+					assert.True(collect, found)
+					removal = strings.Fields(text)
+				})
+				c.requireExitCode(0, removal...)
+			}
+			require.Zero(t, log.writeAndAwaitEvents())
+			t.Logf("the shards were read again after %s", time.Since(killedAt))
+		})
+	}
 }
 
 // runHTTPMember reads one event stream. A member with an ID swaps its cursors in l, and any other confirms them.
@@ -305,9 +342,10 @@ func TestHTTPAndGRPCMembersShareStoredCursors(t *testing.T) {
 
 func TestHTTPMemberWithoutKeepAlivesLosesItsShards(t *testing.T) {
 	log := newEventLog(startCluster(t, localcluster.Config{ShardCount: 12}))
+	log.isFenced = true
 	log.startGoMember("a")
 	address := "http://" + log.Nodes()[0].HTTPAddress
-	request, err := http.NewRequestWithContext(log.newContext(), http.MethodGet, address+"/v1/follow?group=billing&prefix=events/&keep_alive=true", nil)
+	request, err := http.NewRequestWithContext(log.newContext(), http.MethodGet, address+"/v1/follow?group=billing&prefix=events/&keep_alive=true&fenced_sink=true", nil)
 	require.NoError(t, err)
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
@@ -334,4 +372,18 @@ func TestHTTPMemberWithoutKeepAlivesLosesItsShards(t *testing.T) {
 	pausedAt := time.Now()
 	require.Zero(t, log.writeAndAwaitEvents())
 	t.Logf("the shards were read again after %s", time.Since(pausedAt))
+}
+
+func TestGroupWithoutMembersIsOfflineAndBehind(t *testing.T) {
+	log := newEventLog(startCluster(t, localcluster.Config{ShardCount: 1}))
+	stop := log.startGoMember("a")
+	log.writeAndAwaitEvents()
+	log.waitUntilConfirmed()
+	stop()
+	require.Regexp(t, `billing .* offline `, log.requireExitCode(0, "consumer", "list"))
+	_, err := log.store.Put(log.newContext(), []byte(eventPrefix+"late"), nil)
+	require.NoError(t, err)
+	log.waitUntil(func(collect *assert.CollectT) {
+		assert.Regexp(collect, `billing .* offline +1 +1 `, log.requireExitCode(0, "consumer", "list"))
+	})
 }

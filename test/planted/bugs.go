@@ -34,8 +34,8 @@ var Bugs = map[string]Bug{
 	"group_lease_never_expires": {
 		Promises: []string{"groups_exactly_once"}, ViolationPatterns: []string{"had no other member"},
 	},
-	"group_ignores_late_batch": {
-		Promises: []string{"stored_cursors_converge"}, ViolationPatterns: []string{"the copy differs"},
+	"group_takes_over_exclusive_lease": {
+		Promises: []string{"stored_cursors_converge"}, ViolationPatterns: []string{"has two members"},
 	},
 	// A consumer's last cursors are later than those that it reported.
 	"hold_keeps_only_reported_root": {

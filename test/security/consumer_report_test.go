@@ -63,7 +63,7 @@ func TestTokenActsOnlyAsItsOwnConsumers(t *testing.T) {
 		assert.Equal(t, expected, getCode(err), group)
 		_, err = v1.NewGroupsClient(connection).ConfirmCursors(newContext(t), &v1.ConfirmCursorsRequest{Group: group})
 		assert.Equal(t, expected, getCode(err), group)
-		assert.Equal(t, expected, getCode(target.callHTTP(t, sender, "GET", "/v1/follow?group="+group, "")), group)
+		assert.Equal(t, expected, getCode(target.callHTTP(t, sender, "GET", "/v1/follow?member=2&group="+group, "")), group)
 		assert.Equal(t, expected, getCode(target.callHTTP(t, sender, "POST", "/v1/confirm", "group="+group)), group)
 	}
 

@@ -152,28 +152,32 @@ type GroupHeartbeat struct {
 	// Set between nodes for a ConfirmCursors, which neither joins nor renews by itself.
 	IsConfirmation bool `protobuf:"varint,8,opt,name=is_confirmation,json=isConfirmation,proto3" json:"is_confirmation,omitempty"`
 	// The member continues from the cursors that the cluster stores. Each element of cursors is then a receipt,
-	// "g1.SHARD.LEASE_ID.REWIND_COUNT.BATCH_COUNT.CURSOR.SAFE_CURSOR". BATCH_COUNT is the number of batches in
-	// the lease that may have changed its copy, and SAFE_CURSOR the latest ShardLease.cursor with that ID and count.
+	// "g2.SHARD.LEASE_ID.BATCH_NUMBER.STARTS_SNAPSHOT.CURSOR". The member numbers the batches of a lease from 1.
 	StoresCursors bool `protobuf:"varint,9,opt,name=stores_cursors,json=storesCursors,proto3" json:"stores_cursors,omitempty"`
-	// Asks for the leases of all shards. Set it every 2 s.
+	// Asks for the cursors of all leases. Set it every 2 s.
 	NeedsLeases bool `protobuf:"varint,10,opt,name=needs_leases,json=needsLeases,proto3" json:"needs_leases,omitempty"`
-	// A random number that changes after each answer. A heartbeat that repeats it gets the leases of a lost answer again.
-	RequestId uint64 `protobuf:"fixed64,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// With stores_cursors: for each lease under which the member starts no further batch, a receipt that counts all of
-	// its batches. It confirms none of them.
-	FinalReceipts []string `protobuf:"bytes,12,rep,name=final_receipts,json=finalReceipts,proto3" json:"final_receipts,omitempty"`
-	// The consumer has disconnected, and may have died between applying and confirming a batch of final_receipts.
-	IsDisconnected bool `protobuf:"varint,13,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
 	// Set between nodes: the name of the sender's credential, or empty if that has the admin right.
 	Credential string `protobuf:"bytes,14,opt,name=credential,proto3" json:"credential,omitempty"`
-	// With stores_cursors: the shard and id of each lease that may have ended, and under which the member may still be applying a batch.
-	// If it falls silent before it has settled one, the shard is rewound.
-	OpenLeases []*ShardLease `protobuf:"bytes,15,rep,name=open_leases,json=openLeases,proto3" json:"open_leases,omitempty"`
 	// The sender is a proxy for a consumer that has its own cursors and need not confirm them. A shard of this member
 	// has no lag until its first confirmation.
 	IsConfirmationOptional bool `protobuf:"varint,16,opt,name=is_confirmation_optional,json=isConfirmationOptional,proto3" json:"is_confirmation_optional,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// With stores_cursors: a random number other than 0, and the number of answers that this process has adopted.
+	ProcessId   uint64 `protobuf:"fixed64,17,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	AnswerCount uint64 `protobuf:"varint,18,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
+	// As in FollowRequest.
+	HasFencedSink    bool `protobuf:"varint,19,opt,name=has_fenced_sink,json=hasFencedSink,proto3" json:"has_fenced_sink,omitempty"`
+	AllowsResnapshot bool `protobuf:"varint,20,opt,name=allows_resnapshot,json=allowsResnapshot,proto3" json:"allows_resnapshot,omitempty"`
+	// With stores_cursors: the leases that the member has adopted, each until a heartbeat with is_ended is answered.
+	// Otherwise: the shards of a member that confirms its batches separately.
+	Leases []*HeldLease `protobuf:"bytes,21,rep,name=leases,proto3" json:"leases,omitempty"`
+	// One call of the member's handler has lasted for 5 minutes.
+	IsStalled bool `protobuf:"varint,22,opt,name=is_stalled,json=isStalled,proto3" json:"is_stalled,omitempty"`
+	// With stores_cursors: the process sends no further heartbeat, and gets no shards.
+	IsLast bool `protobuf:"varint,23,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// From GroupAssignment.other_process_id. It declares that this process applies no further batch.
+	ReplacedProcessId uint64 `protobuf:"fixed64,24,opt,name=replaced_process_id,json=replacedProcessId,proto3" json:"replaced_process_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -276,39 +280,11 @@ func (x *GroupHeartbeat) GetNeedsLeases() bool {
 	return false
 }
 
-func (x *GroupHeartbeat) GetRequestId() uint64 {
-	if x != nil {
-		return x.RequestId
-	}
-	return 0
-}
-
-func (x *GroupHeartbeat) GetFinalReceipts() []string {
-	if x != nil {
-		return x.FinalReceipts
-	}
-	return nil
-}
-
-func (x *GroupHeartbeat) GetIsDisconnected() bool {
-	if x != nil {
-		return x.IsDisconnected
-	}
-	return false
-}
-
 func (x *GroupHeartbeat) GetCredential() string {
 	if x != nil {
 		return x.Credential
 	}
 	return ""
-}
-
-func (x *GroupHeartbeat) GetOpenLeases() []*ShardLease {
-	if x != nil {
-		return x.OpenLeases
-	}
-	return nil
 }
 
 func (x *GroupHeartbeat) GetIsConfirmationOptional() bool {
@@ -318,25 +294,154 @@ func (x *GroupHeartbeat) GetIsConfirmationOptional() bool {
 	return false
 }
 
-type GroupAssignment struct {
+func (x *GroupHeartbeat) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *GroupHeartbeat) GetAnswerCount() uint64 {
+	if x != nil {
+		return x.AnswerCount
+	}
+	return 0
+}
+
+func (x *GroupHeartbeat) GetHasFencedSink() bool {
+	if x != nil {
+		return x.HasFencedSink
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetAllowsResnapshot() bool {
+	if x != nil {
+		return x.AllowsResnapshot
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetLeases() []*HeldLease {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+func (x *GroupHeartbeat) GetIsStalled() bool {
+	if x != nil {
+		return x.IsStalled
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+func (x *GroupHeartbeat) GetReplacedProcessId() uint64 {
+	if x != nil {
+		return x.ReplacedProcessId
+	}
+	return 0
+}
+
+type HeldLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The shards that the member should read, sorted.
-	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// With stores_cursors: the new leases, or all if the heartbeat asked for them.
-	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
-	// Unless 0, another member's lease is about to end, and the next heartbeat should follow after this time.
-	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
-	// The elements of final_receipts whose batches are all confirmed.
-	ConfirmedReceipts []string `protobuf:"bytes,4,rep,name=confirmed_receipts,json=confirmedReceipts,proto3" json:"confirmed_receipts,omitempty"`
-	// The cluster's format version, or 0. From 3 on, heartbeats may have final_receipts and open_leases.
-	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// 0 without stores_cursors.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The last batch with changes that was passed on and needs a separate confirmation, or 0: its number or,
+	// without stores_cursors, the generation of its cursor.
+	DeliveredPosition uint64 `protobuf:"varint,3,opt,name=delivered_position,json=deliveredPosition,proto3" json:"delivered_position,omitempty"`
+	// The member starts no further batch in this lease.
+	IsEnded       bool `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *HeldLease) Reset() {
+	*x = HeldLease{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldLease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldLease) ProtoMessage() {}
+
+func (x *HeldLease) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldLease.ProtoReflect.Descriptor instead.
+func (*HeldLease) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HeldLease) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *HeldLease) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *HeldLease) GetDeliveredPosition() uint64 {
+	if x != nil {
+		return x.DeliveredPosition
+	}
+	return 0
+}
+
+func (x *HeldLease) GetIsEnded() bool {
+	if x != nil {
+		return x.IsEnded
+	}
+	return false
+}
+
+type GroupAssignment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards that the member should read, sorted.
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// With stores_cursors: one for each element of shards.
+	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
+	// Unless 0, another member's lease is about to end, and the next heartbeat should follow after this time.
+	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
+	// Beyond the first few, the last element has the shards of all others, and no member.
+	BlockingMembers []*BlockingMember `protobuf:"bytes,6,rep,name=blocking_members,json=blockingMembers,proto3" json:"blocking_members,omitempty"`
+	// Unless 0, the heartbeat had an answer_count of 0 and no effect, because this process has the same member. Repeat it
+	// with replaced_process_id, which a delayed heartbeat of an earlier process cannot have.
+	OtherProcessId uint64 `protobuf:"fixed64,7,opt,name=other_process_id,json=otherProcessId,proto3" json:"other_process_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +453,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +466,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{3}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupAssignment) GetShards() []uint32 {
@@ -385,35 +490,38 @@ func (x *GroupAssignment) GetNextHeartbeatMs() uint32 {
 	return 0
 }
 
-func (x *GroupAssignment) GetConfirmedReceipts() []string {
+func (x *GroupAssignment) GetBlockingMembers() []*BlockingMember {
 	if x != nil {
-		return x.ConfirmedReceipts
+		return x.BlockingMembers
 	}
 	return nil
 }
 
-func (x *GroupAssignment) GetFormatVersion() uint32 {
+func (x *GroupAssignment) GetOtherProcessId() uint64 {
 	if x != nil {
-		return x.FormatVersion
+		return x.OtherProcessId
 	}
 	return 0
 }
 
-// When id or rewind_count changes, finish the shard's batches and continue from cursor, with reverted keys.
+// When id changes, finish the shard's batches and continue from cursor, with reverted keys.
 type ShardLease struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Id          uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	RewindCount uint64                 `protobuf:"varint,3,opt,name=rewind_count,json=rewindCount,proto3" json:"rewind_count,omitempty"`
-	// Empty if the shard starts with a snapshot.
-	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Set if the heartbeat did not list the lease, or had needs_leases. Empty if the shard starts with a snapshot of any root.
+	Cursor *string `protobuf:"bytes,4,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// The shard starts with a snapshot of the root of cursor.
+	StartsSnapshot bool `protobuf:"varint,5,opt,name=starts_snapshot,json=startsSnapshot,proto3" json:"starts_snapshot,omitempty"`
+	// The number of the batch that has cursor, or 0 if that was in an earlier lease.
+	BatchNumber   uint64 `protobuf:"varint,6,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLease) Reset() {
 	*x = ShardLease{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +533,7 @@ func (x *ShardLease) String() string {
 func (*ShardLease) ProtoMessage() {}
 
 func (x *ShardLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +546,7 @@ func (x *ShardLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
 func (*ShardLease) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{4}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardLease) GetShard() uint32 {
@@ -455,18 +563,106 @@ func (x *ShardLease) GetId() uint64 {
 	return 0
 }
 
-func (x *ShardLease) GetRewindCount() uint64 {
+func (x *ShardLease) GetCursor() string {
+	if x != nil && x.Cursor != nil {
+		return *x.Cursor
+	}
+	return ""
+}
+
+func (x *ShardLease) GetStartsSnapshot() bool {
 	if x != nil {
-		return x.RewindCount
+		return x.StartsSnapshot
+	}
+	return false
+}
+
+func (x *ShardLease) GetBatchNumber() uint64 {
+	if x != nil {
+		return x.BatchNumber
 	}
 	return 0
 }
 
-func (x *ShardLease) GetCursor() string {
+type RecordRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard counts of the cluster that was backed up, and of its predecessors.
+	ShardCounts   []uint32 `protobuf:"varint,1,rep,packed,name=shard_counts,json=shardCounts,proto3" json:"shard_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRestoreRequest) Reset() {
+	*x = RecordRestoreRequest{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestoreRequest) ProtoMessage() {}
+
+func (x *RecordRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
 	if x != nil {
-		return x.Cursor
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return ""
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestoreRequest.ProtoReflect.Descriptor instead.
+func (*RecordRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RecordRestoreRequest) GetShardCounts() []uint32 {
+	if x != nil {
+		return x.ShardCounts
+	}
+	return nil
+}
+
+type RecordRestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordRestoreResponse) Reset() {
+	*x = RecordRestoreResponse{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordRestoreResponse) ProtoMessage() {}
+
+func (x *RecordRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordRestoreResponse.ProtoReflect.Descriptor instead.
+func (*RecordRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{7}
 }
 
 // BlockingMember has stopped, or has not confirmed its batches, so no other member may read these shards.
@@ -480,7 +676,7 @@ type BlockingMember struct {
 
 func (x *BlockingMember) Reset() {
 	*x = BlockingMember{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +688,7 @@ func (x *BlockingMember) String() string {
 func (*BlockingMember) ProtoMessage() {}
 
 func (x *BlockingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +701,7 @@ func (x *BlockingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockingMember.ProtoReflect.Descriptor instead.
 func (*BlockingMember) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{5}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BlockingMember) GetMember() string {
@@ -534,7 +730,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xcb\x04\n" +
+	"\x16ConfirmCursorsResponse\"\xe9\x05\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -547,35 +743,50 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x0fis_confirmation\x18\b \x01(\bR\x0eisConfirmation\x12%\n" +
 	"\x0estores_cursors\x18\t \x01(\bR\rstoresCursors\x12!\n" +
 	"\fneeds_leases\x18\n" +
-	" \x01(\bR\vneedsLeases\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\v \x01(\x06R\trequestId\x12%\n" +
-	"\x0efinal_receipts\x18\f \x03(\tR\rfinalReceipts\x12'\n" +
-	"\x0fis_disconnected\x18\r \x01(\bR\x0eisDisconnected\x12\x1e\n" +
+	" \x01(\bR\vneedsLeases\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x0e \x01(\tR\n" +
 	"credential\x128\n" +
-	"\vopen_leases\x18\x0f \x03(\v2\x17.rootdiff.v1.ShardLeaseR\n" +
-	"openLeases\x128\n" +
-	"\x18is_confirmation_optional\x18\x10 \x01(\bR\x16isConfirmationOptional\"\xdc\x01\n" +
+	"\x18is_confirmation_optional\x18\x10 \x01(\bR\x16isConfirmationOptional\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x11 \x01(\x06R\tprocessId\x12!\n" +
+	"\fanswer_count\x18\x12 \x01(\x04R\vanswerCount\x12&\n" +
+	"\x0fhas_fenced_sink\x18\x13 \x01(\bR\rhasFencedSink\x12+\n" +
+	"\x11allows_resnapshot\x18\x14 \x01(\bR\x10allowsResnapshot\x12.\n" +
+	"\x06leases\x18\x15 \x03(\v2\x16.rootdiff.v1.HeldLeaseR\x06leases\x12\x1d\n" +
+	"\n" +
+	"is_stalled\x18\x16 \x01(\bR\tisStalled\x12\x17\n" +
+	"\ais_last\x18\x17 \x01(\bR\x06isLast\x12.\n" +
+	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"{\n" +
+	"\tHeldLease\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +
+	"\x12delivered_position\x18\x03 \x01(\x04R\x11deliveredPosition\x12\x19\n" +
+	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\x84\x02\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
-	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12-\n" +
-	"\x12confirmed_receipts\x18\x04 \x03(\tR\x11confirmedReceipts\x12%\n" +
-	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"m\n" +
+	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12F\n" +
+	"\x10blocking_members\x18\x06 \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\x12(\n" +
+	"\x10other_process_id\x18\a \x01(\x06R\x0eotherProcessIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x01\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
-	"\frewind_count\x18\x03 \x01(\x04R\vrewindCount\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"@\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1b\n" +
+	"\x06cursor\x18\x04 \x01(\tH\x00R\x06cursor\x88\x01\x01\x12'\n" +
+	"\x0fstarts_snapshot\x18\x05 \x01(\bR\x0estartsSnapshot\x12!\n" +
+	"\fbatch_number\x18\x06 \x01(\x04R\vbatchNumberB\t\n" +
+	"\a_cursorJ\x04\b\x03\x10\x04\"9\n" +
+	"\x14RecordRestoreRequest\x12!\n" +
+	"\fshard_counts\x18\x01 \x03(\rR\vshardCounts\"\x17\n" +
+	"\x15RecordRestoreResponse\"@\n" +
 	"\x0eBlockingMember\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +
-	"\x06shards\x18\x02 \x03(\rR\x06shards2\xb1\x01\n" +
+	"\x06shards\x18\x02 \x03(\rR\x06shards2\x89\x02\n" +
 	"\x06Groups\x12Y\n" +
 	"\x0eConfirmCursors\x12\".rootdiff.v1.ConfirmCursorsRequest\x1a#.rootdiff.v1.ConfirmCursorsResponse\x12L\n" +
-	"\x0fRenewMembership\x12\x1b.rootdiff.v1.GroupHeartbeat\x1a\x1c.rootdiff.v1.GroupAssignmentBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\x0fRenewMembership\x12\x1b.rootdiff.v1.GroupHeartbeat\x1a\x1c.rootdiff.v1.GroupAssignment\x12V\n" +
+	"\rRecordRestore\x12!.rootdiff.v1.RecordRestoreRequest\x1a\".rootdiff.v1.RecordRestoreResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_groups_proto_rawDescOnce sync.Once
@@ -589,27 +800,33 @@ func file_api_rootdiff_v1_groups_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_groups_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_rootdiff_v1_groups_proto_goTypes = []any{
 	(*ConfirmCursorsRequest)(nil),  // 0: rootdiff.v1.ConfirmCursorsRequest
 	(*ConfirmCursorsResponse)(nil), // 1: rootdiff.v1.ConfirmCursorsResponse
 	(*GroupHeartbeat)(nil),         // 2: rootdiff.v1.GroupHeartbeat
-	(*GroupAssignment)(nil),        // 3: rootdiff.v1.GroupAssignment
-	(*ShardLease)(nil),             // 4: rootdiff.v1.ShardLease
-	(*BlockingMember)(nil),         // 5: rootdiff.v1.BlockingMember
+	(*HeldLease)(nil),              // 3: rootdiff.v1.HeldLease
+	(*GroupAssignment)(nil),        // 4: rootdiff.v1.GroupAssignment
+	(*ShardLease)(nil),             // 5: rootdiff.v1.ShardLease
+	(*RecordRestoreRequest)(nil),   // 6: rootdiff.v1.RecordRestoreRequest
+	(*RecordRestoreResponse)(nil),  // 7: rootdiff.v1.RecordRestoreResponse
+	(*BlockingMember)(nil),         // 8: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_groups_proto_depIdxs = []int32{
-	4, // 0: rootdiff.v1.GroupHeartbeat.open_leases:type_name -> rootdiff.v1.ShardLease
-	4, // 1: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
-	0, // 2: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
-	2, // 3: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
-	1, // 4: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
-	3, // 5: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: rootdiff.v1.GroupHeartbeat.leases:type_name -> rootdiff.v1.HeldLease
+	5, // 1: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
+	8, // 2: rootdiff.v1.GroupAssignment.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	0, // 3: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
+	2, // 4: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
+	6, // 5: rootdiff.v1.Groups.RecordRestore:input_type -> rootdiff.v1.RecordRestoreRequest
+	1, // 6: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
+	4, // 7: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
+	7, // 8: rootdiff.v1.Groups.RecordRestore:output_type -> rootdiff.v1.RecordRestoreResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_groups_proto_init() }
@@ -617,13 +834,14 @@ func file_api_rootdiff_v1_groups_proto_init() {
 	if File_api_rootdiff_v1_groups_proto != nil {
 		return
 	}
+	file_api_rootdiff_v1_groups_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_groups_proto_rawDesc), len(file_api_rootdiff_v1_groups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Groups_ConfirmCursors_FullMethodName  = "/rootdiff.v1.Groups/ConfirmCursors"
 	Groups_RenewMembership_FullMethodName = "/rootdiff.v1.Groups/RenewMembership"
+	Groups_RecordRestore_FullMethodName   = "/rootdiff.v1.Groups/RecordRestore"
 )
 
 // GroupsClient is the client API for Groups service.
@@ -38,6 +39,9 @@ type GroupsClient interface {
 	// RenewMembership joins a group or extends a membership by 2 s. Call it every 500 ms, and keep the
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.
 	RenewMembership(ctx context.Context, in *GroupHeartbeat, opts ...grpc.CallOption) (*GroupAssignment, error)
+	// RecordRestore adds to Topology.former_shard_counts, so that groups clear the shards that a restore has vacated.
+	// It needs the write right for all keys.
+	RecordRestore(ctx context.Context, in *RecordRestoreRequest, opts ...grpc.CallOption) (*RecordRestoreResponse, error)
 }
 
 type groupsClient struct {
@@ -68,6 +72,16 @@ func (c *groupsClient) RenewMembership(ctx context.Context, in *GroupHeartbeat, 
 	return out, nil
 }
 
+func (c *groupsClient) RecordRestore(ctx context.Context, in *RecordRestoreRequest, opts ...grpc.CallOption) (*RecordRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordRestoreResponse)
+	err := c.cc.Invoke(ctx, Groups_RecordRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // GroupsServer is the server API for Groups service.
 // All implementations must embed UnimplementedGroupsServer
 // for forward compatibility.
@@ -83,6 +97,9 @@ type GroupsServer interface {
 	// RenewMembership joins a group or extends a membership by 2 s. Call it every 500 ms, and keep the
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.
 	RenewMembership(context.Context, *GroupHeartbeat) (*GroupAssignment, error)
+	// RecordRestore adds to Topology.former_shard_counts, so that groups clear the shards that a restore has vacated.
+	// It needs the write right for all keys.
+	RecordRestore(context.Context, *RecordRestoreRequest) (*RecordRestoreResponse, error)
 	mustEmbedUnimplementedGroupsServer()
 }
 
@@ -98,6 +115,9 @@ func (UnimplementedGroupsServer) ConfirmCursors(context.Context, *ConfirmCursors
 }
 func (UnimplementedGroupsServer) RenewMembership(context.Context, *GroupHeartbeat) (*GroupAssignment, error) {
 	return nil, status.Error(codes.Unimplemented, "method RenewMembership not implemented")
+}
+func (UnimplementedGroupsServer) RecordRestore(context.Context, *RecordRestoreRequest) (*RecordRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRestore not implemented")
 }
 func (UnimplementedGroupsServer) mustEmbedUnimplementedGroupsServer() {}
 func (UnimplementedGroupsServer) testEmbeddedByValue()                {}
@@ -156,6 +176,24 @@ func _Groups_RenewMembership_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Groups_RecordRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(GroupsServer).RecordRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Groups_RecordRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(GroupsServer).RecordRestore(ctx, req.(*RecordRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Groups_ServiceDesc is the grpc.ServiceDesc for Groups service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -170,6 +208,10 @@ var Groups_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RenewMembership",
 			Handler:    _Groups_RenewMembership_Handler,
+		},
+		{
+			MethodName: "RecordRestore",
+			Handler:    _Groups_RecordRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,7 +1,9 @@
 package group
 
 import (
+	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -10,30 +12,30 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const maxMembersPerGroup = 10_000
+const (
+	maxMembersPerGroup = 10_000
+	// saveInterval is how long a cursor that only a heartbeat has confirmed may stay unreplicated.
+	saveInterval = 5 * wire.GroupLeaseDuration
+)
 
 // Coordinator holds every group during one term of metadata leadership. It is not safe for concurrent use.
 type Coordinator struct {
-	// Retention is the cluster's retention period.
-	Retention time.Duration
-	// Holds is the cluster's set of holds, or nil.
-	Holds     *peerpb.HoldSet
-	startedAt time.Time
-	// saved holds the records of the groups that have had no request in this term.
-	saved       map[ID]*peerpb.ConsumerRecord
 	groups      map[ID]*group
 	quota       quota
 	generations timeline
+	// removals precede the other results of the next TakeChanges.
+	removals []*peerpb.GroupChange
 }
 
-// NewCoordinator continues from the groups among the replicated records.
-func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinator {
-	c := &Coordinator{startedAt: now, saved: map[ID]*peerpb.ConsumerRecord{}, groups: map[ID]*group{}, quota: quota{byCredential: map[string]usage{}}}
+// NewCoordinator continues from the replicated records.
+func NewCoordinator(records []*peerpb.GroupRecord, now time.Time) *Coordinator {
+	c := &Coordinator{groups: map[ID]*group{}, quota: quota{byCredential: map[string]usage{}}}
 	for _, record := range records {
-		if len(record.Progress) > 0 {
-			c.saved[ID{record.Report.Name, record.Report.Instance}] = record
-			c.quota.addUsage(record.Credential, usage{1, len(record.Progress), sumExtraBytes(record.Progress...)})
+		g := newGroup(record, &c.quota)
+		if record.MemberCount > 0 {
+			g.waitUntil = now.Add(recoveryDuration)
 		}
+		c.groups[g.id] = g
 	}
 	return c
 }
@@ -42,140 +44,200 @@ func NewCoordinator(records []*peerpb.ConsumerRecord, now time.Time) *Coordinato
 type Result struct {
 	Assignment *rootdiffv1.GroupAssignment
 	Err        error
-	// NeedsQuorum is true if the function of that name is, or if the group is new or has returned: a hold, even a later one, needs its record.
+	// NeedsQuorum means that the answer is valid only once a later TakeChanges is replicated, and a quorum has confirmed the
+	// coordinator after the heartbeat.
 	NeedsQuorum bool
 }
 
-// ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of
-// joins costs one rebalance. See NeedsQuorum before sending the results.
-func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) []Result {
+// ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of joins costs one rebalance.
+func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology, now time.Time) []Result {
 	results, groups := make([]Result, len(heartbeats)), make([]*group, len(heartbeats))
 	for index, heartbeat := range heartbeats {
-		groups[index], results[index].Err = c.recordHeartbeat(heartbeat, shardCount, now)
-	}
-	isPlanned := map[*group]bool{}
-	for index, heartbeat := range heartbeats {
-		g := groups[index]
-		// Only the first attempts wait for the record, because reads must continue while the metadata group cannot commit.
-		results[index].NeedsQuorum = NeedsQuorum(heartbeat) || g != nil && now.Sub(g.returnedAt) < wire.GroupHeartbeatTimeout
-		if g != nil && !g.hasSavedRecord {
-			g.unsavedIndexes[0] = true
+		g, err := c.openGroup(heartbeat, topology.ShardCount, now)
+		switch {
+		case err != nil:
+		case heartbeat.IsConfirmation:
+			err = g.recordConfirmation(heartbeat, now)
+		default:
+			err = g.recordHeartbeat(heartbeat, topology.FormerShardCounts, now)
 		}
-		if g == nil || heartbeat.IsConfirmation {
+		if otherID, isJoinDeferred := errors.AsType[otherProcessError](err); isJoinDeferred {
+			results[index].Assignment = &rootdiffv1.GroupAssignment{OtherProcessId: uint64(otherID)}
 			continue
 		}
-		horizon := c.getRewindHorizon(heartbeat.Group, now)
+		// A hold needs the record of a new group. Only the first attempts wait for it, because members with their
+		// own cursors must read while the metadata group cannot commit. A deposed coordinator must stop no member.
+		isNew := g != nil && now.Sub(g.modeSetAt) < wire.GroupHeartbeatTimeout
+		isDurable := heartbeat.IsConfirmation && (len(heartbeat.Cursors) > 0 || heartbeat.IsLeaving)
+		groups[index], results[index] = g, Result{Err: err, NeedsQuorum: heartbeat.StoresCursors || isDurable || isNew || err != nil}
+	}
+	blockers := map[*group][]*rootdiffv1.BlockingMember{}
+	for index, heartbeat := range heartbeats {
+		g := groups[index]
+		if g == nil || results[index].Err != nil || heartbeat.IsConfirmation {
+			continue
+		}
 		// Only a renewal shows that members can reach this coordinator.
-		if !isPlanned[g] && g.renewedAt.Equal(now) {
-			isPlanned[g] = true
+		if _, isPlanned := blockers[g]; !isPlanned && g.renewedAt.Equal(now) {
+			g.excludePlacements(func(index int) bool { return g.isBlocked(g.states[index], now) })
 			g.planTargets(now)
-			g.rewindSilentLeases(now, horizon)
+			blockers[g] = g.listBlockingMembers(maxListedBlockingMemberCount, now)
 		}
-		assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
-		for _, text := range heartbeat.FinalReceipts {
-			receipt, _ := wire.ParseReceipt(text) // ValidateHeartbeat has parsed it.
-			if g.recordFinalReceipt(receipt, heartbeat.IsDisconnected, horizon) {
-				assignment.ConfirmedReceipts = append(assignment.ConfirmedReceipts, text)
-			}
-		}
-		for _, shardIndex := range g.grantShards(heartbeat.Member) {
-			assignment.Shards = append(assignment.Shards, g.shards[shardIndex])
-			if lease := g.grantLease(heartbeat, shardIndex, now); lease != nil {
-				assignment.Leases = append(assignment.Leases, lease)
-			}
-		}
-		results[index].Assignment = assignment
+		results[index].Assignment = g.buildAssignment(heartbeat, now)
+		results[index].Assignment.BlockingMembers = blockers[g]
 	}
 	return results
 }
 
-// MinSilenceLimit is the shortest absence after which the record of a consumer gets end generations.
-const MinSilenceLimit = 15 * time.Second
-
-func (c *Coordinator) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
-	g, err := c.openGroup(heartbeat, shardCount)
-	if err != nil {
-		return nil, err
+func (g *group) buildAssignment(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) *rootdiffv1.GroupAssignment {
+	assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
+	// A later request of the same batch may have ended the process or changed the mode.
+	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; hasEnded || heartbeat.IsLast || getMode(heartbeat) != g.mode {
+		return assignment
 	}
-	leaseStart := g.getLeaseStart(heartbeat, now)
-	if now.UnixMilli()-max(g.contactAt.UnixMilli(), g.savedUnixMs) >= MinSilenceLimit.Milliseconds() {
-		g.hasSavedRecord, g.returnedAt = false, now // An update would keep its end generations, at which a hold ends.
+	indexes := g.grantShards(heartbeat.Member)
+	if heartbeat.StoresCursors {
+		g.grantLeases(heartbeat, indexes, assignment, now)
+		return assignment
 	}
-	g.contactAt, g.hasHold = now, c.findHold(heartbeat.Group) != nil
-	g.recordOpenLeases(heartbeat, now)
-	for _, cursor := range heartbeat.Cursors {
-		if wire.IsReceipt(cursor) {
-			receipt, _ := wire.ParseReceipt(cursor) // ValidateHeartbeat has parsed it.
-			g.confirmReceipt(receipt, heartbeat.IsConfirmation)
-		} else if err := g.confirmCursor(heartbeat, cursor); err != nil {
-			return nil, err
-		}
+	for _, index := range indexes {
+		assignment.Shards = append(assignment.Shards, g.shards[index])
 	}
-	if heartbeat.StoresCursors && (heartbeat.IsLeaving || heartbeat.IsDisconnected) {
-		g.markHeldShardsUnsaved(heartbeat.Member)
-	}
-	switch {
-	case heartbeat.IsConfirmation:
-		if heartbeat.Member != "" && len(g.keepAlives) <= 2*maxMembersPerGroup {
-			g.keepAlives[heartbeat.Member] = now
-		}
-	case heartbeat.IsLeaving:
-		g.removeMember(heartbeat.Member)
-		g.hasDeparture = true
-	case now.Sub(leaseStart) >= wire.GroupLeaseDuration:
-		g.removeMember(heartbeat.Member)
-	case g.members[heartbeat.Member] == nil && len(g.members) >= maxMembersPerGroup && now.Sub(g.renewedAt) < recoveryDuration:
-		return nil, apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
-	default:
-		g.renewMember(heartbeat.Member, heartbeat.Shards, leaseStart, now)
-		g.lastRenewedMember = g.members[heartbeat.Member]
-		g.lastRenewedMember.mustConfirm = !heartbeat.IsConfirmationOptional
-	}
-	return g, nil
+	return assignment
 }
 
-func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) (*group, error) {
-	id := getID(heartbeat)
+func (g *group) recordConfirmation(confirmation *rootdiffv1.GroupHeartbeat, now time.Time) error {
+	g.contactAt = now
+	err := g.confirmCursors(confirmation, now)
+	switch {
+	case err != nil || confirmation.Member == "":
+	case confirmation.IsLeaving:
+		g.releaseMember(confirmation.Member, now)
+	case len(g.keepAlives) <= 2*maxMembersPerGroup:
+		g.keepAlives[confirmation.Member] = now
+	}
+	return err
+}
+
+func (g *group) releaseMember(id string, now time.Time) {
+	g.releaseLeases(id, now)
+	g.removeMember(id)
+}
+
+// admitMember refuses a heartbeat before it has any effect on the other members.
+func (g *group) admitMember(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCounts []uint32, now time.Time) error {
+	isFull := len(g.members) >= maxMembersPerGroup && now.Sub(g.renewedAt) < recoveryDuration
+	if isFull && g.members[heartbeat.Member] == nil && !heartbeat.IsLeaving {
+		return apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
+	}
+	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; !hasEnded {
+		err := g.adoptMode(heartbeat, now)
+		if err == nil && heartbeat.AllowsResnapshot {
+			err = g.addVacatedShards(heartbeat.Prefixes, formerShardCounts)
+		}
+		if err != nil || !heartbeat.StoresCursors {
+			return err
+		}
+	}
+	return g.admitProcess(heartbeat, now)
+}
+
+func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCounts []uint32, now time.Time) error {
+	if heartbeat.IsLast {
+		defer g.endProcess(heartbeat.ProcessId, now)
+	}
+	if err := g.admitMember(heartbeat, formerShardCounts, now); err != nil {
+		return err
+	}
+	leaseStart, held := g.getLeaseStart(heartbeat, now), indexLeases(heartbeat)
+	g.contactAt = now
+	if err := g.confirmCursors(heartbeat, now); err != nil {
+		return err
+	}
+	g.recordEndedLeases(heartbeat, held, now)
+	if state := g.findOverdueShard(heartbeat, held, now); state != nil {
+		g.releaseMember(heartbeat.Member, now)
+		return apierror.New(apierror.SlowSubscriber, "member %q of group %q has confirmed no batch of shard %d for %s, so its shards have passed on",
+			heartbeat.Member, g.id.Name, state.Shard, wire.GroupStallTimeout)
+	}
+	if heartbeat.IsLeaving || now.Sub(leaseStart) >= wire.GroupLeaseDuration || heartbeat.IsStalled && g.mode != modeExclusive {
+		g.removeMember(heartbeat.Member)
+	} else {
+		// A member cannot claim a shard from the holder of its lease.
+		claimedShards := slices.DeleteFunc(slices.Clone(heartbeat.Shards), func(shard uint32) bool {
+			state := g.stateByShard[shard]
+			return state != nil && state.Holder != "" && state.Holder != heartbeat.Member
+		})
+		g.lastRenewedMember = g.renewMember(heartbeat.Member, claimedShards, leaseStart, now)
+		g.lastRenewedMember.mustConfirm, g.lastRenewedMember.processID = !heartbeat.IsConfirmationOptional, heartbeat.ProcessId
+	}
+	return nil
+}
+
+func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
+	id := ID{heartbeat.Group, wire.DescribeInstance(wire.GroupInstancePrefix, heartbeat.Prefixes)}
 	if g := c.groups[id]; g != nil {
 		return g, nil
 	}
-	shards, err := listShards(heartbeat, shardCount)
+	// The last heartbeat of a process may overtake its first, which must then find the process ended.
+	isUnanswered := heartbeat.IsLast && heartbeat.AnswerCount == 0
+	if heartbeat.IsConfirmation || (heartbeat.IsLeaving || heartbeat.IsLast) && !isUnanswered {
+		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
+	}
+	shards, err := listShards(heartbeat.Prefixes, shardCount)
+	if err == nil {
+		err = c.quota.checkRoom(heartbeat.Credential, usage{groupCount: 1, cursorCount: len(shards)})
+	}
 	if err != nil {
 		return nil, err
 	}
-	saved, credential := c.saved[id], heartbeat.Credential
-	switch {
-	case saved != nil:
-		credential = saved.Credential
-	case heartbeat.IsConfirmation || heartbeat.IsLeaving:
-		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
-	default:
-		err = c.quota.admitGroup(credential, len(shards))
-		if err != nil {
-			return nil, err
-		}
+	record := &peerpb.GroupRecord{Name: id.Name, Instance: id.Instance, Credential: heartbeat.Credential, ContactUnixMs: now.UnixMilli()}
+	for _, shard := range shards {
+		record.Shards = append(record.Shards, &peerpb.GroupShard{Shard: shard})
 	}
-	g := newGroup(shards, saved, &c.quota, &c.generations, credential)
-	if saved.GetMemberCount() > 0 {
-		g.waitUntil = c.startedAt.Add(recoveryDuration)
-	}
-	g.restoreOpenLeases(c.startedAt.Add(recoveryDuration))
-	c.groups[id] = g
-	delete(c.saved, id)
-	return g, nil
+	// The record has no mode, so adoptMode marks all of it as unsaved.
+	c.groups[id] = newGroup(record, &c.quota)
+	return c.groups[id], nil
 }
 
 // RemoveGroup forgets a group and its cursors, if id is one. Members that still run create it again.
 func (c *Coordinator) RemoveGroup(id ID) {
 	if g := c.groups[id]; g != nil {
-		c.quota.addUsage(g.credential, usage{-1, -len(g.shards), -g.extraBytes})
+		c.quota.addUsage(g.credential, usage{-1, -len(g.states), -g.extraBytes})
+		c.removals = append(c.removals, &peerpb.GroupChange{Record: &peerpb.GroupRecord{Name: id.Name, Instance: id.Instance}, IsRemoval: true})
+		delete(c.groups, id)
 	}
-	saved := c.saved[id]
-	if saved != nil {
-		c.quota.addUsage(saved.Credential, usage{-1, -len(saved.Progress), -sumExtraBytes(saved.Progress...)})
+}
+
+// RemoveMember passes on the shards of a stopped member, in each group with name and, unless it is nil, instance. It returns those groups.
+// It changes nothing and fails with condition_failed if the member is live, or with not_found if it holds no lease.
+func (c *Coordinator) RemoveMember(name string, instance *string, memberID string, now time.Time) (consumers []*rootdiffv1.ConsumerStatus, _ error) {
+	var matches []*group
+	for id, g := range c.groups {
+		switch {
+		case id.Name != name || instance != nil && id.Instance != *instance:
+		case g.isLive(memberID, now):
+			return nil, apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
+		case slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID }):
+			matches = append(matches, g)
+		}
 	}
-	delete(c.groups, id)
-	delete(c.saved, id)
+	if len(matches) == 0 {
+		return nil, apierror.New(apierror.NotFound, `no shard of group %q waits for member %q; see "rootdiff consumer list"`, name, memberID)
+	}
+	for _, g := range matches {
+		g.releaseMember(memberID, now)
+		consumers = append(consumers, g.describeGroup(c.generations, now))
+	}
+	return consumers, nil
+}
+
+// ListConsumers returns the groups in any order, without their holds and expiry.
+func (c *Coordinator) ListConsumers(now time.Time) (consumers []*rootdiffv1.ConsumerStatus) {
+	for _, g := range c.groups {
+		consumers = append(consumers, g.describeGroup(c.generations, now))
+	}
+	return consumers
 }
 
 // RecordGenerations takes ownership of the shards' present generations, in which 0 means unknown.
@@ -183,14 +245,25 @@ func (c *Coordinator) RecordGenerations(generations []uint64, now time.Time) {
 	c.generations.addSample(now, generations)
 }
 
-// TakeRecords calls visit with the record of each group that has had a request since the last call.
-// isUrgent is true if a member has left, which will not confirm its cursors to a later coordinator.
-func (c *Coordinator) TakeRecords(now time.Time, visit func(record *peerpb.ConsumerRecord, isUrgent bool)) {
-	for id, g := range c.groups {
-		maps.DeleteFunc(g.keepAlives, func(_ string, confirmedAt time.Time) bool { return now.Sub(confirmedAt) >= wire.GroupLeaseDuration })
-		if g.contactAt.After(g.recordedAt) {
-			visit(g.buildRecord(id, c.generations, now), g.hasDeparture)
-			g.recordedAt, g.hasDeparture = g.contactAt, false
+// TakeChanges returns the removals, lease transitions and confirmations since the last call. With isPeriodic it adds the groups whose
+// heartbeats are due. The caller must replicate them in order and before any later ones, or else stop using the coordinator.
+func (c *Coordinator) TakeChanges(isPeriodic bool, now time.Time) (changes []*peerpb.GroupChange) {
+	changes, c.removals = c.removals, nil
+	for _, g := range c.groups {
+		isDue := isPeriodic && g.contactAt.After(g.savedContactAt) && now.Sub(g.savedContactAt) >= saveInterval
+		if isDue {
+			maps.DeleteFunc(g.keepAlives, func(_ string, confirmedAt time.Time) bool { return now.Sub(confirmedAt) >= wire.GroupLeaseDuration })
+			maps.DeleteFunc(g.endedProcesses, func(_ uint64, endedAt time.Time) bool { return now.Sub(endedAt) >= wire.GroupStallTimeout })
 		}
+		if !isDue && !g.hasUnsavedShards {
+			continue
+		}
+		for _, state := range g.states[:len(g.shards)] {
+			if isDue || state.isUnsaved {
+				state.dateCursor(c.generations, now)
+			}
+		}
+		changes = append(changes, g.takeChange(isDue, now))
 	}
+	return changes
 }

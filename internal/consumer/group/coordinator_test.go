@@ -14,7 +14,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -79,7 +78,7 @@ func (s *simulation) run(duration time.Duration) {
 		if len(heartbeats) == 0 {
 			continue
 		}
-		for index, result := range s.coordinator.ApplyHeartbeats(heartbeats, shardCount, s.now) {
+		for index, result := range s.coordinator.ApplyHeartbeats(heartbeats, newTopology(shardCount), s.now) {
 			require.NoError(s, result.Err)
 			if !heartbeats[index].IsConfirmation {
 				s.adoptShards(s.members[heartbeats[index].Member], result.Assignment)
@@ -153,7 +152,7 @@ func TestChurnNeverGivesAShardTwoMembers(t *testing.T) {
 		for range 100 {
 			switch id := s.drawMemberID(); s.random.IntN(3) {
 			case 0:
-				s.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: id, IsLeaving: true}}, shardCount, s.now)
+				s.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: id, IsLeaving: true}}, newTopology(shardCount), s.now)
 				delete(s.members, id)
 			case 1:
 				delete(s.members, id)
@@ -226,55 +225,15 @@ func TestFleetThatRejoinsSlowlyIsDividedOnce(t *testing.T) {
 	require.Equal(t, shardCount, s.grantCount)
 }
 
-func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
-	now := time.Unix(1e9, 0)
-	coordinator := NewCoordinator(nil, now)
-	encodeCursor := func(generation uint64) string {
-		return string((&client.Doorbell{Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())
-	}
-	sendHeartbeat := func(member string, shards []uint32, cursors ...string) Result {
-		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: "billing", Member: member, Shards: shards, Cursors: cursors, IsConfirmation: member == ""}}, 1, now)[0]
-	}
-	var record *peerpb.ConsumerRecord
-	advanceShard := func(fromGeneration, toGeneration uint64) {
-		for generation := fromGeneration; generation <= toGeneration; generation++ {
-			now = now.Add(time.Second)
-			sendHeartbeat("a", []uint32{0})
-			coordinator.RecordGenerations([]uint64{generation}, now)
-			coordinator.TakeRecords(now, func(taken *peerpb.ConsumerRecord, _ bool) { record = taken })
-		}
-	}
-	require.ErrorIs(t, sendHeartbeat("", nil, encodeCursor(1)).Err, apierror.NotFound)
-	advanceShard(1, 5000)
-	require.True(t, record.Report.IsLagUnknown)
-
-	sendHeartbeat("", nil, encodeCursor(4000))
-	sendHeartbeat("", nil, encodeCursor(3000))
-	sendHeartbeat("not the owner", nil, encodeCursor(5000))
-	advanceShard(5001, 5001)
-	require.False(t, record.Report.IsLagUnknown)
-	require.InEpsilon(t, 1_000_000, record.Report.LagMs, 0.1)
-
-	expectedLagMs := record.Report.LagMs + 10_000
-	coordinator = NewCoordinator([]*peerpb.ConsumerRecord{record}, now)
-	advanceShard(5002, 5011)
-	require.Equal(t, expectedLagMs, record.Report.LagMs)
-	require.False(t, record.Report.IsLagUnknown)
-	require.Equal(t, encodeCursor(4000), record.Progress[0].Cursor)
-
-	sendHeartbeat("a", []uint32{0}, encodeCursor(5011))
-	advanceShard(5011, 5011)
-	require.Zero(t, record.Report.LagMs)
-}
-
 func TestInvalidHeartbeatsAreRefused(t *testing.T) {
 	topology := &rootdiffv1.Topology{ClusterId: append(make([]byte, 15), 1), ShardCount: shardCount}
 	foreignCursor := string((&client.Doorbell{}).Cursor())
 	for expected, heartbeats := range map[apierror.Code][]*rootdiffv1.GroupHeartbeat{
 		apierror.InvalidArgument: {{Member: "a"}, {Group: "g"}, {Group: "\xff", Member: "a"}, {Group: "g", Member: "a", Shards: []uint32{shardCount}},
-			{Group: "g", Cursors: []string{"damaged"}, IsConfirmation: true}, {Group: "g", Cursors: []string{"g1.0.1.0"}, IsConfirmation: true},
-			{Group: "g", Member: "a", Cursors: []string{wire.Receipt{SafeCursor: "damaged"}.String()}, StoresCursors: true}},
-		apierror.TooLarge:   {{Group: "g", Member: "a", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes)}}},
+			{Group: "g", Cursors: []string{"damaged"}, IsConfirmation: true}, {Group: "g", Cursors: []string{"g2.0.1.0"}, IsConfirmation: true},
+			{Group: "g", Member: "a", Cursors: []string{wire.Receipt{Cursor: "damaged"}.String()}, StoresCursors: true, ProcessId: 1},
+			{Group: "g", Member: "a", StoresCursors: true}, {Group: "g", IsConfirmation: true, IsLeaving: true}},
+		apierror.TooLarge:   {{Group: "g", Member: "a", Prefixes: [][]byte{make([]byte, wire.MaxKeyBytes), slices.Repeat([]byte{1}, wire.MaxKeyBytes)}}},
 		apierror.Resnapshot: {{Group: "g", Cursors: []string{foreignCursor}, IsConfirmation: true}},
 	} {
 		for _, heartbeat := range heartbeats {

@@ -24,24 +24,31 @@ type member struct {
 	renewedAt time.Time
 	// mustConfirm is false if the member can be current without ever confirming a cursor.
 	mustConfirm bool
+	// processID is that of the last heartbeat with stored cursors, or 0.
+	processID uint64
 }
 
-// lease is the state of one shard. It moves from owner to target only once the owner has released it or
+// placement says which member has one shard. It moves from owner to target only once the owner has released it or
 // has expired, so two members that follow the protocol in time never read it together.
-type lease struct {
+type placement struct {
 	// owner may be reading the shard, and target should. Each is nil or a current member.
 	owner, target *member
 	// lastOwnerID outlasts owner. It is empty until the shard's first owner in this term.
 	lastOwnerID string
+	// isExcluded is true while no member can get the shard, which then does not count in the balance.
+	isExcluded bool
+	// dueSince is the time from which the owner has had a batch to confirm without passing confirmedPosition, or zero.
+	dueSince          time.Time
+	confirmedPosition uint64
 }
 
-// membership holds the members and leases of one group.
+// membership holds the members of one group and their shards.
 type membership struct {
-	shards    []uint32 // Sorted.
-	leases    []lease  // Parallel to shards.
-	members   map[string]*member
-	joinCount uint64
-	renewedAt time.Time
+	shards     []uint32    // Sorted.
+	placements []placement // Parallel to shards.
+	members    map[string]*member
+	joinCount  uint64
+	renewedAt  time.Time
 	// Until waitUntil no member expires and no shard moves, unless every shard has been claimed.
 	waitUntil time.Time
 	// joinedAt is the latest join, and unreadSince the first plan that found no shard being read, or zero.
@@ -53,16 +60,32 @@ type membership struct {
 }
 
 func newMembership(shards []uint32) membership {
-	return membership{shards: shards, leases: make([]lease, len(shards)), members: map[string]*member{}}
+	return membership{shards: shards, placements: make([]placement, len(shards)), members: map[string]*member{}}
 }
 
 // mayWrite reports whether no other member than id has owned the shard at index since id did.
 func (m *membership) mayWrite(id string, index int) bool {
-	return m.leases[index].lastOwnerID == "" || m.leases[index].lastOwnerID == id
+	return m.placements[index].lastOwnerID == "" || m.placements[index].lastOwnerID == id
+}
+
+func (m *membership) isLive(id string, now time.Time) bool {
+	return m.members[id] != nil && now.Sub(m.members[id].renewedAt) < wire.GroupLeaseDuration
+}
+
+// excludePlacements takes the shards at some indexes from all members, and returns the others to the balance.
+func (m *membership) excludePlacements(isExcluded func(index int) bool) {
+	for index := range m.placements {
+		if p := &m.placements[index]; p.isExcluded != isExcluded(index) {
+			p.isExcluded, m.isUnbalanced = !p.isExcluded, true
+			if p.isExcluded {
+				p.owner, p.target = nil, nil
+			}
+		}
+	}
 }
 
 // renewMember records a heartbeat that lists the sorted heldShards, and extends the lease from leaseStart.
-func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now time.Time) {
+func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now time.Time) *member {
 	// A member that still has shards shows that the silence may have been the coordinator's.
 	if now.Sub(m.renewedAt) >= wire.GroupLeaseDuration && len(heldShards) > 0 {
 		m.waitUntil = now.Add(recoveryDuration)
@@ -74,16 +97,17 @@ func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now
 		m.members[id], m.isUnbalanced, m.joinedAt = renewed, true, now
 	}
 	renewed.renewedAt, m.renewedAt = leaseStart, now
-	for index := range m.leases {
-		if l := &m.leases[index]; l.owner == renewed && l.target != renewed && !containsShard(heldShards, m.shards[index]) {
-			l.owner = nil
+	for index := range m.placements {
+		if p := &m.placements[index]; p.owner == renewed && p.target != renewed && !containsShard(heldShards, m.shards[index]) {
+			p.owner = nil
 		}
 	}
 	for _, shard := range heldShards {
-		if index, found := slices.BinarySearch(m.shards, shard); found && m.leases[index].owner == nil && m.mayWrite(id, index) {
-			m.leases[index], m.isUnbalanced = lease{owner: renewed, target: renewed, lastOwnerID: id}, true
+		if index, found := slices.BinarySearch(m.shards, shard); found && m.placements[index].owner == nil && m.mayWrite(id, index) {
+			m.placements[index], m.isUnbalanced = placement{owner: renewed, target: renewed, lastOwnerID: id}, true
 		}
 	}
+	return renewed
 }
 
 func containsShard(sortedShards []uint32, shard uint32) bool {
@@ -98,13 +122,13 @@ func (m *membership) removeMember(id string) {
 	}
 	delete(m.members, id)
 	m.isUnbalanced = true
-	for index := range m.leases {
-		l := &m.leases[index]
-		if l.owner == removed {
-			l.owner = nil
+	for index := range m.placements {
+		p := &m.placements[index]
+		if p.owner == removed {
+			p.owner = nil
 		}
-		if l.target == removed {
-			l.target = l.owner
+		if p.target == removed {
+			p.target = p.owner
 		}
 	}
 }
@@ -119,14 +143,15 @@ func (m *membership) expireMembers(now time.Time) {
 
 // planTargets expires members and rebalances, unless the group is waiting for members.
 func (m *membership) planTargets(now time.Time) {
-	if now.Before(m.waitUntil) && slices.ContainsFunc(m.leases, func(l lease) bool { return l.owner == nil || now.Sub(l.owner.renewedAt) >= wire.GroupLeaseDuration }) {
+	isUnclaimed := func(p placement) bool { return p.owner == nil || now.Sub(p.owner.renewedAt) >= wire.GroupLeaseDuration }
+	if now.Before(m.waitUntil) && slices.ContainsFunc(m.placements, isUnclaimed) {
 		return
 	}
 	m.waitUntil = time.Time{}
 	m.expireMembers(now)
 	if m.isForming(now) {
-		for index := range m.leases {
-			m.leases[index].target = m.leases[index].owner
+		for index := range m.placements {
+			m.placements[index].target = m.placements[index].owner
 		}
 		m.isUnbalanced = true
 		return
@@ -135,9 +160,9 @@ func (m *membership) planTargets(now time.Time) {
 		m.balanceTargets()
 	}
 	m.isUnbalanced, m.earliestExpiry = false, now.Add(wire.GroupLeaseDuration)
-	for _, l := range m.leases {
-		if l.owner != nil && l.owner.renewedAt.Add(wire.GroupLeaseDuration).Before(m.earliestExpiry) {
-			m.earliestExpiry = l.owner.renewedAt.Add(wire.GroupLeaseDuration)
+	for _, p := range m.placements {
+		if p.owner != nil && p.owner.renewedAt.Add(wire.GroupLeaseDuration).Before(m.earliestExpiry) {
+			m.earliestExpiry = p.owner.renewedAt.Add(wire.GroupLeaseDuration)
 		}
 	}
 }
@@ -145,15 +170,17 @@ func (m *membership) planTargets(now time.Time) {
 // isForming reports whether members are still joining and no shard is being read. Owners that died together expire
 // one by one, so an overdue one does not count. It updates unreadSince.
 func (m *membership) isForming(now time.Time) bool {
-	isRead := func(l lease) bool { return l.owner != nil && now.Sub(l.owner.renewedAt) < wire.GroupHeartbeatTimeout }
-	if now.Sub(m.joinedAt) >= formationDuration || slices.ContainsFunc(m.leases, isRead) {
+	isRead := func(p placement) bool {
+		return p.owner != nil && now.Sub(p.owner.renewedAt) < wire.GroupHeartbeatTimeout
+	}
+	if now.Sub(m.joinedAt) >= formationDuration || slices.ContainsFunc(m.placements, isRead) {
 		m.unreadSince = time.Time{}
 		return false
 	}
 	if m.unreadSince.IsZero() {
 		m.unreadSince = now
 	}
-	return now.Sub(m.unreadSince) < recoveryDuration && len(m.members) < len(m.leases)
+	return now.Sub(m.unreadSince) < recoveryDuration && len(m.members) < len(m.placements)
 }
 
 // getNextHeartbeatMs returns the time until a shard's lease ends, if that precedes the next regular heartbeat, and otherwise 0.
@@ -168,52 +195,58 @@ func (m *membership) getNextHeartbeatMs(now time.Time) uint32 {
 // balanceTargets makes the members' shard counts differ by at most 1, and changes the fewest targets that do so.
 func (m *membership) balanceTargets() {
 	targetCounts := make(map[*member]int, len(m.members))
-	for _, l := range m.leases {
-		targetCounts[l.target]++
+	var included []*placement
+	for index := range m.placements {
+		if p := &m.placements[index]; !p.isExcluded {
+			included = append(included, p)
+			targetCounts[p.target]++
+		}
 	}
 	ranked := slices.SortedFunc(maps.Values(m.members), func(a, b *member) int {
 		return cmp.Or(cmp.Compare(targetCounts[b], targetCounts[a]), cmp.Compare(a.joinIndex, b.joinIndex))
 	})
 	vacancies := make(map[*member]int, len(ranked))
 	for rank, candidate := range ranked {
-		vacancies[candidate] = (len(m.leases) + len(ranked) - 1 - rank) / len(ranked)
+		vacancies[candidate] = (len(included) + len(ranked) - 1 - rank) / len(ranked)
 	}
 	// A member keeps the shards that it owns in preference to those that it is still waiting for.
-	var unplaced []*lease
+	var unplaced []*placement
 	for _, isOwned := range []bool{true, false} {
-		for index := range m.leases {
-			switch l := &m.leases[index]; {
-			case isOwned != (l.owner == l.target):
-			case vacancies[l.target] > 0:
-				vacancies[l.target]--
+		for _, p := range included {
+			switch {
+			case isOwned != (p.owner == p.target):
+			case vacancies[p.target] > 0:
+				vacancies[p.target]--
 			default:
-				unplaced = append(unplaced, l)
+				unplaced = append(unplaced, p)
 			}
 		}
 	}
-	for _, l := range unplaced {
-		if vacancies[l.owner] > 0 {
-			l.target = l.owner
+	for _, p := range unplaced {
+		if vacancies[p.owner] > 0 {
+			p.target = p.owner
 		} else {
 			for vacancies[ranked[0]] == 0 {
 				ranked = ranked[1:]
 			}
-			l.target = ranked[0]
+			p.target = ranked[0]
 		}
-		vacancies[l.target]--
+		vacancies[p.target]--
 	}
 }
 
 // grantShards returns the indexes of the shards that member id should read now.
 func (m *membership) grantShards(id string) (indexes []int) {
 	grantee := m.members[id]
-	for index := range m.leases {
-		l := &m.leases[index]
-		if grantee == nil || l.target != grantee {
+	for index := range m.placements {
+		p := &m.placements[index]
+		if grantee == nil || p.target != grantee {
 			continue
 		}
-		if l.owner == grantee || l.owner == nil {
-			l.owner, l.lastOwnerID = grantee, id
+		if p.owner == nil {
+			*p = placement{owner: grantee, target: grantee, lastOwnerID: id}
+		}
+		if p.owner == grantee {
 			indexes = append(indexes, index)
 		}
 	}

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,37 +15,35 @@ import (
 )
 
 const (
-	// InstancePrefix starts the instance of a group in the list of consumers.
-	InstancePrefix = "group"
 	// maxCursorBytesPerGroup bounds the sum of a group's cursors, each of which repeats its prefixes in messages. A heartbeat with the
-	// receipts of an ended and an active lease per shard has four times as much, and must fit in rpc.MaxMessageBytes.
+	// receipts of several leases per shard must fit in rpc.MaxMessageBytes.
 	maxCursorBytesPerGroup = 3584 << 10
-	// maxReplicatedCursorBytesPerGroup applies before wire.FormatVersion3, while a coordinator may replicate the prefixes too.
-	maxReplicatedCursorBytesPerGroup = 1 << 20
 	// minConfirmationLimitBytes applies to a group of any size, since a consumer may confirm the cursor of every batch in one call.
 	minConfirmationLimitBytes = 4 << 20
 	// cursorOverheadBytes is the size of a cursor without prefixes.
 	cursorOverheadBytes = 96
 )
 
-// ID identifies a group. Members with other prefixes form another group, so a credential can affect only
-// the groups whose keys it may read.
-type ID struct{ Name, Instance string }
+// maxLeasesPerShard counts an ended, an active and a granted one.
+const maxLeasesPerShard = 3
 
-func getID(heartbeat *rootdiffv1.GroupHeartbeat) ID {
-	return ID{heartbeat.Group, wire.DescribeInstance(InstancePrefix, heartbeat.Prefixes)}
+func listShards(prefixes [][]byte, shardCount uint32) ([]uint32, error) {
+	return wire.ShardSelection{Prefixes: prefixes}.ListShards(shardCount)
 }
 
-func listShards(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32) ([]uint32, error) {
-	return wire.ShardSelection{Prefixes: heartbeat.Prefixes}.ListShards(shardCount)
+// getShardLimit returns a number above each shard that a group may have, including those that a restore has vacated.
+func getShardLimit(topology *rootdiffv1.Topology) uint32 {
+	return slices.Max(append([]uint32{topology.ShardCount}, topology.FormerShardCounts...))
 }
 
 // ValidateHeartbeat returns a copy of heartbeat that is within the limits and has sorted shards and normalized
 // prefixes.
 func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology) (*rootdiffv1.GroupHeartbeat, error) {
 	name, member := heartbeat.Group, heartbeat.Member
-	if name == "" || member == "" && !heartbeat.IsConfirmation || max(len(name), len(member)) > wire.MaxConsumerNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
-		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes", len(name), len(member), wire.MaxConsumerNameBytes)
+	lacksMember := member == "" && (!heartbeat.IsConfirmation || heartbeat.IsLeaving)
+	if name == "" || lacksMember || max(len(name), len(member)) > wire.MaxConsumerNameBytes || !utf8.ValidString(name) || !utf8.ValidString(member) {
+		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes",
+			len(name), len(member), wire.MaxConsumerNameBytes)
 	}
 	if err := wire.ValidatePrefixes(heartbeat.Prefixes); err != nil {
 		return nil, err
@@ -52,33 +51,28 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
-		StoresCursors: heartbeat.StoresCursors, NeedsLeases: heartbeat.NeedsLeases, RequestId: heartbeat.RequestId, IsDisconnected: heartbeat.IsDisconnected,
-		IsConfirmationOptional: heartbeat.IsConfirmationOptional,
+		IsConfirmationOptional: heartbeat.IsConfirmationOptional, IsStalled: heartbeat.IsStalled,
 	}
-	if err := checkCursorBytes(valid, slices.Concat(heartbeat.Cursors, heartbeat.FinalReceipts), topology); err != nil {
+	if heartbeat.StoresCursors {
+		if heartbeat.ProcessId == 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "stores_cursors is set: expected a process_id other than 0")
+		}
+		valid.StoresCursors, valid.HasFencedSink, valid.AllowsResnapshot = true, heartbeat.HasFencedSink, heartbeat.AllowsResnapshot
+		valid.ProcessId, valid.ReplacedProcessId, valid.AnswerCount = heartbeat.ProcessId, heartbeat.ReplacedProcessId, heartbeat.AnswerCount
+		valid.NeedsLeases, valid.IsLast = heartbeat.NeedsLeases, heartbeat.IsLast
+	}
+	shardLimit := getShardLimit(topology)
+	err := cmp.Or(checkCursorBytes(valid, heartbeat.Cursors, topology), wire.CheckSize("lease count", len(heartbeat.Leases), maxLeasesPerShard*int(shardLimit)))
+	if err == nil && len(heartbeat.Shards) > 0 {
+		valid.Shards, err = wire.SelectShards(heartbeat.Shards, shardLimit)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if len(heartbeat.Shards) > 0 {
-		var err error
-		valid.Shards, err = wire.SelectShards(heartbeat.Shards, topology.ShardCount)
-		if err != nil {
-			return nil, err
-		}
+	for _, lease := range heartbeat.Leases {
+		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition, IsEnded: lease.IsEnded})
 	}
-	if len(heartbeat.OpenLeases) > int(topology.ShardCount) {
-		return nil, apierror.New(apierror.InvalidArgument, "the heartbeat has %d open leases, expected at most %d", len(heartbeat.OpenLeases), topology.ShardCount)
-	}
-	for _, lease := range heartbeat.OpenLeases {
-		valid.OpenLeases = append(valid.OpenLeases, &rootdiffv1.ShardLease{Shard: lease.Shard, Id: lease.Id})
-	}
-	for _, receipt := range heartbeat.FinalReceipts {
-		_, err := validateReceipt(receipt, valid.Prefixes, topology)
-		if err != nil {
-			return nil, err
-		}
-		valid.FinalReceipts = append(valid.FinalReceipts, strings.Clone(receipt))
-	}
-	for _, cursor := range wire.SplitReceipts(heartbeat.Cursors) {
+	for _, cursor := range heartbeat.Cursors {
 		validate := validateCursor
 		if wire.IsReceipt(cursor) {
 			validate = validateReceipt
@@ -94,7 +88,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 }
 
 func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, topology *rootdiffv1.Topology) error {
-	shards, err := listShards(heartbeat, topology.ShardCount)
+	shards, err := listShards(heartbeat.Prefixes, topology.ShardCount)
 	if err != nil {
 		return err
 	}
@@ -105,16 +99,12 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, to
 	for _, cursor := range cursors {
 		sentBytes += len(cursor)
 	}
-	groupLimitBytes := maxCursorBytesPerGroup
-	if topology.FormatVersion < wire.FormatVersion3 {
-		groupLimitBytes = maxReplicatedCursorBytesPerGroup
-	}
-	if err := wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, groupLimitBytes); err != nil {
+	err = wire.CheckSize(fmt.Sprintf("size in bytes of %d cursors with the group's prefixes", len(shards)), len(shards)*cursorBytes, maxCursorBytesPerGroup)
+	if err != nil {
 		return err
 	}
-	// A shard may have the receipts of three leases, with two cursors each.
-	limitBytes := 6 * len(shards) * (cursorBytes + 2*wire.MaxKeyBytes)
-	if heartbeat.IsConfirmation {
+	limitBytes := maxLeasesPerShard * len(shards) * (cursorBytes + 2*wire.MaxKeyBytes)
+	if heartbeat.IsConfirmation || heartbeat.AllowsResnapshot && len(topology.FormerShardCounts) > 0 {
 		limitBytes = max(limitBytes, minConfirmationLimitBytes)
 	}
 	return wire.CheckSize("size in bytes of the cursors", sentBytes, limitBytes)
@@ -125,19 +115,11 @@ func validateReceipt(text string, prefixes [][]byte, topology *rootdiffv1.Topolo
 	if err != nil {
 		return 0, err
 	}
-	for _, cursor := range []string{receipt.Cursor, receipt.SafeCursor} {
-		if cursor == "" {
-			continue
-		}
-		shard, err := validateCursor(cursor, prefixes, topology)
-		if err != nil {
-			return 0, err
-		}
-		if shard != receipt.Shard {
-			return 0, apierror.New(apierror.InvalidArgument, "cursor belongs to another shard: expected shard %d, actual %d", receipt.Shard, shard)
-		}
+	shard, err = validateCursor(receipt.Cursor, prefixes, topology)
+	if err == nil && shard != receipt.Shard {
+		err = apierror.New(apierror.InvalidArgument, "cursor belongs to another shard: expected shard %d, actual %d", receipt.Shard, shard)
 	}
-	return receipt.Shard, wire.ValidateShard(receipt.Shard, topology.ShardCount)
+	return shard, err
 }
 
 func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topology) (shard uint32, _ error) {
@@ -155,5 +137,5 @@ func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topol
 		// Stored cursors reach members that may read only the group's prefixes.
 		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor is from the middle of a wider diff, and holds a key outside the group's prefixes %q", info.Shard, prefixes)
 	}
-	return info.Shard, wire.ValidateShard(info.Shard, topology.ShardCount)
+	return info.Shard, wire.ValidateShard(info.Shard, getShardLimit(topology))
 }

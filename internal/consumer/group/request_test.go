@@ -26,7 +26,7 @@ func TestCursorWithKeyOutsideThePrefixesIsNotStored(t *testing.T) {
 
 func TestConfirmationMayHaveManyCursorsOfOneShard(t *testing.T) {
 	topology := &rootdiffv1.Topology{ClusterId: make([]byte, 16), ShardCount: 1}
-	receipt := buildReceipt(&rootdiffv1.ShardLease{Id: 1}, 1)
+	receipt := buildReceipt(&rootdiffv1.ShardLease{Id: 1}, 1, 1)
 	confirmation := &rootdiffv1.GroupHeartbeat{Group: "archive", IsConfirmation: true, Cursors: slices.Repeat([]string{receipt}, 4<<20/len(receipt))}
 	valid, err := ValidateHeartbeat(confirmation, topology)
 	require.NoError(t, err)
@@ -37,16 +37,15 @@ func TestConfirmationMayHaveManyCursorsOfOneShard(t *testing.T) {
 }
 
 func TestPrefixLimitOfAGroupOn512Shards(t *testing.T) {
-	validatePrefixes := func(formatVersion uint32, prefixCount, prefixBytes int) error {
+	validatePrefixes := func(prefixCount, prefixBytes int) error {
 		heartbeat := &rootdiffv1.GroupHeartbeat{Group: "customs", Member: "a"}
 		for index := range prefixCount {
 			heartbeat.Prefixes = append(heartbeat.Prefixes, fmt.Appendf(nil, "%0*d", prefixBytes, index))
 		}
-		_, err := ValidateHeartbeat(heartbeat, &rootdiffv1.Topology{ShardCount: 512, FormatVersion: formatVersion})
+		_, err := ValidateHeartbeat(heartbeat, &rootdiffv1.Topology{ShardCount: 512})
 		return err
 	}
-	require.NoError(t, validatePrefixes(wire.FormatVersion3, 256, 18))
-	require.NoError(t, validatePrefixes(wire.FormatVersion3, 1, wire.MaxKeyBytes))
-	require.ErrorIs(t, validatePrefixes(wire.FormatVersion3, 256, 19), apierror.TooLarge)
-	require.ErrorIs(t, validatePrefixes(wire.FormatVersion2, 80, 18), apierror.TooLarge)
+	require.NoError(t, validatePrefixes(256, 18))
+	require.NoError(t, validatePrefixes(1, wire.MaxKeyBytes))
+	require.ErrorIs(t, validatePrefixes(256, 19), apierror.TooLarge)
 }

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -17,20 +17,33 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
-// addGroupOptions makes a stream a member of a group.
+// memberEventIDPrefix precedes the member ID in the event IDs of a stream whose cursors the cluster stores.
+const memberEventIDPrefix = "member:"
+
+// storesCursors reports whether the cluster stores the cursors of a group member.
+func storesCursors(request *rootdiffv1.FollowRequest) bool {
+	return request.Member == "" || wire.IsGeneratedMemberID(request.Member) || request.StoreCursors || request.FencedSink
+}
+
+// addGroupOptions makes a stream on connection, which may be nil, a member of a group.
 //
 // The stream of a member that stores its own cursors ends when it gains a shard, because the cursor in its
 // request may be hours old by then. Its fixed ID keeps the shards for it until it has reconnected.
-func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, endStream context.CancelCauseFunc, sendAssignment func(*rootdiffv1.Assignment) error) error {
-	options.Group, options.GroupMember, options.StoreCursors = request.Group, request.Member, request.Member == ""
-	options.NeedsKeepAlive = request.KeepAlive
-	if request.KeepAlive && request.Member == "" {
-		options.GroupMember = rand.Text()
+func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, connection net.Conn, endStream context.CancelCauseFunc,
+	sendAssignment func(*rootdiffv1.Assignment) error) error {
+	options.Group, options.GroupMember, options.NeedsKeepAlive = request.Group, request.Member, request.KeepAlive
+	options.StoreCursors, options.FencedSink = storesCursors(request), request.FencedSink
+	if request.Member == "" {
+		origin := "stream"
+		if connection != nil {
+			origin = connection.RemoteAddr().String()
+		}
+		options.GroupMember = wire.GenerateMemberID(origin)
 	}
 	if options.StoreCursors {
 		options.LoadCursors = nil
 		if len(request.Cursors) > 0 {
-			return newInvalidArgument("a group member that passes its own cursors needs a unique member ID")
+			return newInvalidArgument("a group member that passes its own cursors needs a unique member ID of its choice, and neither store_cursors nor fenced_sink")
 		}
 	}
 	var previousShards []uint32
@@ -57,18 +70,27 @@ func endWhenUnreachable(ctx context.Context, connection net.Conn, endStream cont
 	}
 }
 
-// serveGroupFollow sends no resumable event IDs. EventSource still resumes by itself if the cluster stores the cursors.
+// serveGroupFollow lets an EventSource resume by itself, as the same member, if the cluster stores the cursors.
 func (g *Gateway) serveGroupFollow(e *httpCall, request *rootdiffv1.FollowRequest) error {
-	if request.Member != "" && e.request.Header.Get("Last-Event-ID") != "" {
+	lastEventID := e.request.Header.Get("Last-Event-ID")
+	if !storesCursors(request) && lastEventID != "" {
 		return errNotResumable
 	}
-	ids, fields := &eventIDs{vacatedID: severalShardsID}, jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
+	if member, found := strings.CutPrefix(lastEventID, memberEventIDPrefix); found && request.Member == "" && wire.IsGeneratedMemberID(member) {
+		request.Member = member
+	}
+	eventID, fields := severalShardsID, jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	sink := e.newEventSink(dataPolicy)
 	sink.appendAssignment = func(buffer []byte, assignment *rootdiffv1.Assignment) []byte {
+		// Any other member is in the URL, and may have characters that an event ID cannot.
+		if wire.IsGeneratedMemberID(assignment.Member) {
+			eventID = memberEventIDPrefix + assignment.Member
+			buffer = appendIDLine(buffer, eventID)
+		}
 		return endEvent(jsonform.AppendAssignment(append(buffer, "event: assignment\ndata: "...), assignment.Shards, assignment.Member))
 	}
 	return g.followChanges(e.request.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
-		buffer = ids.appendID(buffer, batch.Shard, batch.Cursor)
+		buffer = appendIDLine(buffer, eventID)
 		return endEvent(jsonform.AppendBatch(append(buffer, "data: "...), batch, fields))
 	})
 }
@@ -78,7 +100,8 @@ func (g *Gateway) serveConfirm(e *httpCall) error {
 	if err != nil {
 		return err
 	}
-	confirmation := client.Confirmation{Group: e.query.takeString("group"), Prefixes: e.query.takePrefixes(), Member: e.query.takeString("member")}
+	confirmation := client.Confirmation{Group: e.query.takeString("group"), Prefixes: e.query.takePrefixes(), Member: e.query.takeString("member"),
+		IsLeaving: e.query.takeBool("is_leaving")}
 	for _, cursor := range e.query.takeList("cursor") {
 		confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
 	}

@@ -125,7 +125,7 @@ func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 		account: e.account,
 		isJSON:  true,
 		appendHeartbeat: func(buffer []byte, heartbeat *rootdiffv1.Heartbeat) []byte {
-			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), heartbeat.StaleShards, heartbeat.ElapsedMs))
+			return endEvent(jsonform.AppendHeartbeat(append(buffer, "event: heartbeat\ndata: "...), heartbeat.StaleShards, heartbeat.ElapsedMs, heartbeat.Warning))
 		},
 		send: func(data []byte) error {
 			if e.streamType == "" {
@@ -179,6 +179,7 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 		Prefixes: q.takePrefixes(), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
 		Group: q.takeString("group"), Member: q.takeString("member"), KeepAlive: q.takeBool("keep_alive"),
+		StoreCursors: q.takeBool("store_cursors"), FencedSink: q.takeBool("fenced_sink"),
 	}
 	e.takeCompression()
 	if err := q.finish(); err != nil {

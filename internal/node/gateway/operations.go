@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -265,13 +266,21 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: principal.QualifyConsumerName(request.ConsumerName), DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}
-		if request.Group != "" || request.Member != "" || request.KeepAlive {
+		if request.Group != "" || request.Member != "" || request.KeepAlive || request.StoreCursors || request.FencedSink {
 			var cancel context.CancelCauseFunc
 			ctx, cancel = context.WithCancelCause(ctx)
 			defer cancel(nil)
-			go endWhenUnreachable(ctx, sink.account.FindConnection(), cancel)
+			connection := sink.account.FindConnection()
+			go endWhenUnreachable(ctx, connection, cancel)
+			options.OnError = func(err error) {
+				if _, isBlocked := errors.AsType[*client.BlockedGroupError](err); isBlocked {
+					outbox.addWarning(err.Error())
+				} else {
+					g.logger.Warn("a group member is retrying", "group", request.Group, "error", err)
+				}
+			}
 			assignedCount := 0
-			if err := addGroupOptions(&options, request, cancel, func(assignment *rootdiffv1.Assignment) error {
+			if err := addGroupOptions(&options, request, connection, cancel, func(assignment *rootdiffv1.Assignment) error {
 				err := sink.account.ReserveResident((len(assignment.Shards) - assignedCount) * groupCursorCount * cursorBytes)
 				if err != nil {
 					return err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -65,6 +66,8 @@ type outbox struct {
 	staleShards  []uint32
 	heartbeatAt  time.Time
 	hasHeartbeat bool
+	// warning is for the next heartbeat.
+	warning string
 }
 
 // appendData waits until the outbox holds less than limitBytes. Calls must not overlap.
@@ -97,13 +100,22 @@ func (o *outbox) setHeartbeat(staleShards []uint32) {
 	}
 }
 
+// addWarning sets the warning of the next heartbeat, unless that has one.
+func (o *outbox) addWarning(warning string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.warning = cmp.Or(o.warning, warning)
+}
+
 // flush sends what the outbox holds and returns its size without the heartbeat.
 func (o *outbox) flush(sink streamSink) (byteCount int, err error) {
 	o.mutex.Lock()
 	data, byteCount := o.data, len(o.data)
 	o.account.Release(cap(data)) // sink.send charges the transfer.
 	if o.hasHeartbeat && time.Since(o.heartbeatAt) <= maxHeartbeatAge {
-		data = sink.appendHeartbeat(data, &rootdiffv1.Heartbeat{StaleShards: o.staleShards, ElapsedMs: uint64(o.heartbeatAt.Sub(o.startedAt).Milliseconds())})
+		data = sink.appendHeartbeat(data, &rootdiffv1.Heartbeat{StaleShards: o.staleShards, Warning: o.warning,
+			ElapsedMs: uint64(o.heartbeatAt.Sub(o.startedAt).Milliseconds())})
+		o.warning = ""
 	}
 	o.data, o.hasHeartbeat = nil, false
 	o.mutex.Unlock()

@@ -71,7 +71,6 @@ type Agent struct {
 	isMetadataFileDamaged atomic.Bool
 
 	heartbeatQueue heartbeatQueue
-	groupQueue     groupQueue
 	leaderCalls    leaderCalls
 
 	// mutex guards the fields below, the publication of views, and additions to workers.
@@ -116,7 +115,7 @@ func (a *Agent) GetClusterID() []byte { return a.getState().GetClusterId() }
 // Register adds the Admin, Groups and Placement services. They may be called before the node has an identity.
 func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
-	rootdiffv1.RegisterGroupsServer(server, groupService{agent: a})
+	rootdiffv1.RegisterGroupsServer(server, newGroupService(a))
 	peerpb.RegisterPlacementServer(server, peerService{agent: a})
 }
 

@@ -72,6 +72,7 @@ type Stats struct {
 	NodeCount, LiveNodeCount                                          int
 	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
 	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount      int
+	BlockedGroupCount                                                 int
 	// MaxUnheldConsumerLag subtracted from the retention is the time until the first cursor without a hold may expire.
 	MaxConsumerLag, MaxUnheldConsumerLag time.Duration
 	// MaxHoldUsage is the largest fraction of its limit that a held consumer's lag has reached.

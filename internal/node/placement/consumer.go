@@ -48,18 +48,12 @@ type consumerTable map[consumerKey]*peerpb.ConsumerRecord
 // merge takes ownership of records.
 func (t consumerTable) merge(records []*peerpb.ConsumerRecord) {
 	for _, record := range records {
-		for _, progress := range record.Progress {
-			group.CompactProgress(progress)
-		}
 		t[getConsumerKey(record.Report)] = record
 	}
 }
 
 func (t consumerTable) updateGroups(updates []*peerpb.GroupUpdate) {
 	for _, update := range updates {
-		for _, progress := range update.Progress {
-			group.CompactProgress(progress)
-		}
 		if key := (consumerKey{update.Name, update.Instance}); t[key] != nil {
 			t[key] = group.ApplyUpdate(t[key], update)
 		}
@@ -85,8 +79,8 @@ func (a *Agent) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerR
 		return apierror.New(apierror.InvalidArgument, "consumer name and instance have %d and %d bytes, expected UTF-8 of 1 to %d and at most %[3]d",
 			len(report.Name), len(report.Instance), wire.MaxConsumerNameBytes)
 	}
-	if strings.HasPrefix(strings.TrimSpace(report.Instance), group.InstancePrefix) {
-		return apierror.New(apierror.InvalidArgument, "consumer instance is %q, and the prefix %q is reserved for groups", report.Instance, group.InstancePrefix)
+	if strings.HasPrefix(strings.TrimSpace(report.Instance), wire.GroupInstancePrefix) {
+		return apierror.New(apierror.InvalidArgument, "consumer instance is %q, and the prefix %q is reserved for groups", report.Instance, wire.GroupInstancePrefix)
 	}
 	if err := wire.ValidatePrefixes(report.Prefixes); err != nil {
 		return err
@@ -209,7 +203,6 @@ func (l *leader) saveConsumers(now time.Time) {
 	defer l.proposalMutex.Unlock()
 	state := l.agent.getState()
 	generations := metadata.ListGenerations(leaderAccess{l})
-	l.collectGroupRecords(slices.Clone(generations), now)
 	l.recordEndGenerations(state, generations, now)
 	saved, nowUnixMs := l.machine.getConsumers(), l.consumerClock.ConvertTime(now).UnixMilli()
 	quota, refusedCount := newConsumerQuota(state, saved), 0
@@ -235,7 +228,6 @@ func (l *leader) saveConsumers(now time.Time) {
 	if refusedCount > 0 {
 		l.agent.config.Logger.Warn(`new consumers are not listed, because the list or their credential's share of it is full; see "rootdiff consumer remove"`, "count", refusedCount)
 	}
-	entry.GroupUpdates = l.listCursorAgeUpdates(saved, getSilenceLimit(state), maxConsumerEntryBytes-entryBytes)
 	var times []int64
 	for _, record := range saved {
 		if !isPermanent(record, state) {
@@ -249,16 +241,17 @@ func (l *leader) saveConsumers(now time.Time) {
 	}
 	if len(times) > 0 && slices.Min(times) < horizon {
 		entry.ConsumerHorizonUnixMs = horizon
-	} else if len(entry.Consumers) == 0 && len(entry.GroupUpdates) == 0 {
+	} else if len(entry.Consumers) == 0 {
 		return
 	}
 	entry.BaseVersion = l.machine.getVersion()
 	l.propose(entry) // The reports stay unsaved until a later round finds them in the machine.
 }
 
-func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
-	l.proposalMutex.Lock()
-	defer l.proposalMutex.Unlock()
+func (l *leader) removeConsumer(ctx context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
+	if request.Member != "" {
+		return l.groups.RemoveMember(ctx, request)
+	}
 	instances := l.listInstances(request.Name)
 	removed := slices.DeleteFunc(slices.Clone(instances), func(consumer *rootdiffv1.ConsumerStatus) bool {
 		return request.Instance != nil && consumer.Instance != *request.Instance || request.OfflineOnly && consumer.IsOnline
@@ -266,16 +259,18 @@ func (l *leader) removeConsumer(_ context.Context, request *rootdiffv1.RemoveCon
 	if len(removed) == len(instances) && findHold(l.agent.getState(), request.Name) != nil {
 		return nil, apierror.New(apierror.ConditionFailed, `consumer %q has a hold; run "rootdiff consumer release" before removing its last instance`, request.Name)
 	}
+	if err := l.groups.RemoveGroups(ctx, removed); err != nil {
+		return nil, err
+	}
+	l.proposalMutex.Lock()
+	defer l.proposalMutex.Unlock()
 	entry := &peerpb.MetadataEntry{BaseVersion: l.machine.getVersion()}
-	l.groupMutex.Lock()
 	l.mutex.Lock()
 	for _, consumer := range removed {
-		l.groups.RemoveGroup(group.ID{Name: consumer.Name, Instance: consumer.Instance})
 		entry.RemovedConsumers = append(entry.RemovedConsumers, &rootdiffv1.ConsumerReport{Name: consumer.Name, Instance: consumer.Instance})
 		delete(l.unsavedConsumers, consumerKey{consumer.Name, consumer.Instance})
 	}
 	l.mutex.Unlock()
-	l.groupMutex.Unlock()
 	// An empty entry confirms that this leader's list is current.
 	if !l.propose(entry) {
 		return nil, errLeaderChanged

@@ -17,16 +17,20 @@ func (l *leader) listConsumers(now time.Time) []*rootdiffv1.ConsumerStatus {
 		}
 	}
 	now = l.consumerClock.ConvertTime(now)
-	var consumers []*rootdiffv1.ConsumerStatus
+	consumers := l.groups.ListConsumers()
 	for _, record := range l.getConsumers() {
-		status := describeConsumer(record, state, now)
+		consumers = append(consumers, describeConsumer(record, state, now))
+	}
+	for _, status := range consumers {
+		if status.IsGroup {
+			status.ExpiresInMs = int64(state.Config.RetentionMs) - int64(status.LagMs)
+		}
 		if hold := findHold(state, status.Name); hold != nil {
 			status.HoldLimitMs, status.HeldBytes = hold.LimitMs, heldBytes[hold.Name]
 			if now.UnixMilli()-int64(status.LagMs) >= hold.EffectiveUnixMs {
 				status.ExpiresInMs = max(status.ExpiresInMs, int64(hold.LimitMs)-int64(status.LagMs))
 			}
 		}
-		consumers = append(consumers, status)
 	}
 	slices.SortFunc(consumers, func(a, b *rootdiffv1.ConsumerStatus) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Instance, b.Instance))

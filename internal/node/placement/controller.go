@@ -118,6 +118,7 @@ func (l *leader) runController() {
 			l.refreshHolds(d, time.Now())
 			return nil
 		}})
+		l.groups.RunRound()
 		l.saveConsumers(time.Now())
 	}
 }

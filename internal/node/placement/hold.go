@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -13,7 +12,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -32,7 +30,7 @@ const (
 	maxRangesPerShard = 4
 	openEnd           = math.MaxUint64
 	// minSilenceLimit covers the interval between two reports, and the age of a live node's heartbeat.
-	minSilenceLimit = group.MinSilenceLimit
+	minSilenceLimit = 15 * time.Second
 )
 
 // getSilenceLimit returns for how long a consumer may apply batches while its reports are lost. Each hold
@@ -130,16 +128,14 @@ func listReportedShards(state *peerpb.ClusterState, report *rootdiffv1.ConsumerR
 	return shards
 }
 
-// newRangeLister returns listHeldRanges of the newest records, and of the replicated ones of groups, from which the next
-// coordinator would continue.
+// newRangeLister returns listHeldRanges of the newest records, and the roots from the committed cursors of groups on.
 func (l *leader) newRangeLister(state *peerpb.ClusterState) func(name string) []*peerpb.HeldRange {
-	savedGroups, newest := l.machine.getConsumers(), l.getConsumers()
-	maps.DeleteFunc(savedGroups, func(key consumerKey, record *peerpb.ConsumerRecord) bool {
-		return !isGroup(record) || record == newest[key]
-	})
-	return func(name string) []*peerpb.HeldRange {
-		return mergeRanges(append(listHeldRanges(state, newest, name), listHeldRanges(state, savedGroups, name)...))
+	consumers := l.getConsumers()
+	for _, slot := range l.groups.ListSlots() {
+		report := &rootdiffv1.ConsumerReport{Shards: slot.Shards, Generations: slot.FromGenerations}
+		consumers[consumerKey{slot.Name, slot.Instance}] = &peerpb.ConsumerRecord{Report: report}
 	}
+	return func(name string) []*peerpb.HeldRange { return listHeldRanges(state, consumers, name) }
 }
 
 // listHeldRanges returns the roots that the instances of a consumer may have as cursors.
@@ -163,14 +159,6 @@ func listReporterRanges(state *peerpb.ClusterState, record *peerpb.ConsumerRecor
 			held.FromGeneration = record.Report.Generations[index]
 		}
 		held.ToGeneration = max(getEndGeneration(record, index), held.FromGeneration)
-		if isGroup(record) {
-			// A rewind is replicated before the report that shows it.
-			held.FromGeneration = min(held.FromGeneration, record.Progress[index].Generation)
-			for _, rewind := range group.ListRewindRanges(shard, record.Progress[index]) {
-				rewind.ToGeneration = max(cmp.Or(rewind.ToGeneration, held.ToGeneration), rewind.FromGeneration)
-				ranges = append(ranges, rewind)
-			}
-		}
 		if failpoint.IsActive("hold_keeps_only_reported_root") {
 			held.ToGeneration = held.FromGeneration
 		}

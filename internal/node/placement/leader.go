@@ -65,9 +65,7 @@ type leader struct {
 	peakMeanWriteRate float64
 	plannedAt         time.Time
 
-	// groupMutex guards groups. It follows proposalMutex and precedes mutex.
-	groupMutex sync.Mutex
-	groups     *group.Coordinator
+	groups *group.Service
 
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.
@@ -88,9 +86,10 @@ func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
 		roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
-		consumerClock: clock, groups: group.NewCoordinator(records, clock.GetOrigin()),
+		consumerClock: clock,
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
+	l.groups = group.NewService(l.ctx, leaderAccess{l}, m.listGroups)
 	m.agent.leader.Store(l)
 	m.agent.startWorker(l.runMutations)
 	m.agent.startWorker(l.runController)

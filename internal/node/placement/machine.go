@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -103,6 +104,7 @@ type machine struct {
 	appliedIndex uint64
 	state        *peerpb.ClusterState // nil before the first entry.
 	consumers    consumerTable
+	groups       group.Table
 }
 
 func (m *machine) TakeProposal(time.Time) (multiraft.Proposal, time.Duration) {
@@ -165,6 +167,7 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 	}
 	m.consumers.merge(command.Consumers)
 	m.consumers.updateGroups(command.GroupUpdates)
+	m.groups.ApplyChanges(command.GroupChanges)
 	for _, removed := range command.RemovedConsumers {
 		delete(m.consumers, getConsumerKey(removed))
 	}
@@ -207,11 +210,12 @@ func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
 func (m *machine) loadSnapshot(snapshot *peerpb.MetadataSnapshot) {
 	m.appliedIndex, m.state, m.consumers = snapshot.AppliedIndex, snapshot.State, consumerTable{}
 	m.consumers.merge(snapshot.Consumers)
+	m.groups = group.NewTable(snapshot.Groups)
 }
 
 // buildSnapshot returns all replicated state. The caller holds mutex.
 func (m *machine) buildSnapshot() *peerpb.MetadataSnapshot {
-	return &peerpb.MetadataSnapshot{AppliedIndex: m.appliedIndex, State: m.state, Consumers: slices.Collect(maps.Values(m.consumers))}
+	return &peerpb.MetadataSnapshot{AppliedIndex: m.appliedIndex, State: m.state, Consumers: slices.Collect(maps.Values(m.consumers)), Groups: m.groups.ListRecords()}
 }
 
 func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -19,7 +20,10 @@ import (
 
 // migrateMetadata converts snapshot, which has an earlier format, in place. Its result must depend only on the arguments.
 // snapshot.State and its Holds are copies that have the entry's version; all other records are shared, and must be replaced.
-func migrateMetadata(_ *peerpb.MetadataSnapshot, _ time.Time) {}
+func migrateMetadata(snapshot *peerpb.MetadataSnapshot, migratedAt time.Time) {
+	snapshot.Groups = group.Migrate(snapshot.Consumers, snapshot.State, migratedAt)
+	snapshot.Consumers = slices.DeleteFunc(snapshot.Consumers, isGroup)
+}
 
 // migrationContext is the Proposal.Context of a migration entry.
 type migrationContext struct{}

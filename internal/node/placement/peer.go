@@ -59,7 +59,7 @@ func (s peerService) CoordinateGroups(ctx context.Context, request *peerpb.Group
 		return nil, err
 	}
 	if l := s.agent.leader.Load(); l != nil {
-		return l.coordinateGroups(ctx, request)
+		return l.groups.CoordinateGroups(ctx, request)
 	}
 	return nil, errNotLeader
 }

@@ -54,7 +54,11 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 		reports = l.getReports(time.Now())
 	}
 	a.pollReports(ctx, reports, ids, nil)
-	return buildStatus(state, reports, request.AllShards)
+	response := buildStatus(state, reports, request.AllShards)
+	if l != nil {
+		response.Problems = append(response.Problems, l.groups.ListProblems()...)
+	}
+	return response
 }
 
 func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
@@ -206,6 +210,9 @@ func (l *leader) addStats(stats *Stats) {
 			stats.MaxHeldBytes = max(stats.MaxHeldBytes, consumer.HeldBytes)
 		} else {
 			stats.MaxUnheldConsumerLag = max(stats.MaxUnheldConsumerLag, lag)
+		}
+		if len(consumer.BlockingMembers) > 0 {
+			stats.BlockedGroupCount++
 		}
 		if consumer.IsLagUnknown {
 			stats.UnknownLagConsumerCount++

@@ -166,6 +166,7 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	emitGauge(output, "cluster_under_replicated_shards", cluster.UnderReplicatedShardCount, "Shards with fewer current replicas than configured.")
 	emitGauge(output, "cluster_moving_shards", cluster.MovingShardCount, "Shards with a replica move under way.")
 	emitGauge(output, "cluster_consumers", cluster.ConsumerCount, "Named consumers.")
+	emitGauge(output, "cluster_blocked_groups", cluster.BlockedGroupCount, "Consumer groups in which shards wait for a member that may still apply a batch.")
 	emitGauge(output, "cluster_offline_consumers", cluster.OfflineConsumerCount, "Named consumers that stopped reporting.")
 	emitGauge(output, "cluster_max_consumer_lag_seconds", cluster.MaxConsumerLag.Seconds(), "The largest lag of a named consumer.")
 	emitGauge(output, "cluster_max_online_consumer_lag_seconds", cluster.MaxOnlineConsumerLag.Seconds(), "The largest lag of a named consumer that still reports.")

@@ -112,9 +112,13 @@ func AppendDoorbell(buffer []byte, doorbell *client.Doorbell) []byte {
 	return o.addHash("root", doorbell.Root).addString("cursor", string(doorbell.Cursor())).addNumber("depth", uint64(doorbell.Depth)).end()
 }
 
-// AppendHeartbeat appends {"stale_shards", "elapsed_ms"}.
-func AppendHeartbeat(buffer []byte, staleShards []uint32, elapsedMs uint64) []byte {
-	return beginObject(buffer).addNumbers("stale_shards", staleShards).addNumber("elapsed_ms", elapsedMs).end()
+// AppendHeartbeat appends {"stale_shards", "elapsed_ms"}, and "warning" unless that is empty.
+func AppendHeartbeat(buffer []byte, staleShards []uint32, elapsedMs uint64, warning string) []byte {
+	o := beginObject(buffer).addNumbers("stale_shards", staleShards).addNumber("elapsed_ms", elapsedMs)
+	if warning != "" {
+		o = o.addString("warning", warning)
+	}
+	return o.end()
 }
 
 // AppendAssignment appends {"shards", "member"}.

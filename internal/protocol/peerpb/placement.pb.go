@@ -761,7 +761,7 @@ func (x *ConsumerRecord) GetLacksFirstReport() bool {
 	return false
 }
 
-// GroupProgress is a group's confirmed cursor for one shard.
+// GroupProgress is a group's confirmed cursor for one shard, before format version 4.
 type GroupProgress struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1227,7 +1227,9 @@ type MetadataEntry struct {
 	ConsumerHorizonUnixMs int64 `protobuf:"varint,5,opt,name=consumer_horizon_unix_ms,json=consumerHorizonUnixMs,proto3" json:"consumer_horizon_unix_ms,omitempty"`
 	// Consumers to forget, by name and instance.
 	RemovedConsumers []*v1.ConsumerReport `protobuf:"bytes,6,rep,name=removed_consumers,json=removedConsumers,proto3" json:"removed_consumers,omitempty"`
-	GroupUpdates     []*GroupUpdate       `protobuf:"bytes,7,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
+	// Only before format version 4.
+	GroupUpdates []*GroupUpdate `protobuf:"bytes,7,rep,name=group_updates,json=groupUpdates,proto3" json:"group_updates,omitempty"`
+	GroupChanges []*GroupChange `protobuf:"bytes,20,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`
 	// Set in the entry whose delta raises the format version: the time that every replica converts its metadata with.
 	MigrationUnixMs    int64            `protobuf:"varint,15,opt,name=migration_unix_ms,json=migrationUnixMs,proto3" json:"migration_unix_ms,omitempty"`
 	SlotRecords        []*SlotRecord    `protobuf:"bytes,50,rep,name=slot_records,json=slotRecords,proto3" json:"slot_records,omitempty"`
@@ -1315,6 +1317,13 @@ func (x *MetadataEntry) GetGroupUpdates() []*GroupUpdate {
 	return nil
 }
 
+func (x *MetadataEntry) GetGroupChanges() []*GroupChange {
+	if x != nil {
+		return x.GroupChanges
+	}
+	return nil
+}
+
 func (x *MetadataEntry) GetMigrationUnixMs() int64 {
 	if x != nil {
 		return x.MigrationUnixMs
@@ -1342,6 +1351,7 @@ type MetadataSnapshot struct {
 	State         *ClusterState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	Consumers     []*ConsumerRecord      `protobuf:"bytes,3,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	SlotRecords   []*SlotRecord          `protobuf:"bytes,50,rep,name=slot_records,json=slotRecords,proto3" json:"slot_records,omitempty"`
+	Groups        []*GroupRecord         `protobuf:"bytes,10,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1400,6 +1410,13 @@ func (x *MetadataSnapshot) GetConsumers() []*ConsumerRecord {
 func (x *MetadataSnapshot) GetSlotRecords() []*SlotRecord {
 	if x != nil {
 		return x.SlotRecords
+	}
+	return nil
+}
+
+func (x *MetadataSnapshot) GetGroups() []*GroupRecord {
+	if x != nil {
+		return x.Groups
 	}
 	return nil
 }
@@ -2806,7 +2823,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\"\x8a\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\"\x8a\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2923,7 +2940,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
 	"assignment\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\xd6\x04\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\"\x9a\x05\n" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
@@ -2931,15 +2948,18 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x127\n" +
 	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
 	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\x12B\n" +
-	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\x12*\n" +
+	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\x12B\n" +
+	"\rgroup_changes\x18\x14 \x03(\v2\x1d.rootdiff.peer.v1.GroupChangeR\fgroupChanges\x12*\n" +
 	"\x11migration_unix_ms\x18\x0f \x01(\x03R\x0fmigrationUnixMs\x12?\n" +
 	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\x12Q\n" +
-	"\x14removed_slot_records\x183 \x03(\v2\x1f.rootdiff.peer.v1.SlotRecordKeyR\x12removedSlotRecords\"\xee\x01\n" +
+	"\x14removed_slot_records\x183 \x03(\v2\x1f.rootdiff.peer.v1.SlotRecordKeyR\x12removedSlotRecords\"\xa5\x02\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
 	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
 	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x12?\n" +
-	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\"x\n" +
+	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\x125\n" +
+	"\x06groups\x18\n" +
+	" \x03(\v2\x1d.rootdiff.peer.v1.GroupRecordR\x06groups\"x\n" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
@@ -3151,9 +3171,11 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*v1.GroupHeartbeat)(nil),            // 44: rootdiff.v1.GroupHeartbeat
 	(*v1.GroupAssignment)(nil),           // 45: rootdiff.v1.GroupAssignment
 	(*v1.Error)(nil),                     // 46: rootdiff.v1.Error
-	(*SlotRecord)(nil),                   // 47: rootdiff.peer.v1.SlotRecord
-	(*SlotRecordKey)(nil),                // 48: rootdiff.peer.v1.SlotRecordKey
-	(*v1.ConfirmDiskResponse)(nil),       // 49: rootdiff.v1.ConfirmDiskResponse
+	(*GroupChange)(nil),                  // 47: rootdiff.peer.v1.GroupChange
+	(*SlotRecord)(nil),                   // 48: rootdiff.peer.v1.SlotRecord
+	(*SlotRecordKey)(nil),                // 49: rootdiff.peer.v1.SlotRecordKey
+	(*GroupRecord)(nil),                  // 50: rootdiff.peer.v1.GroupRecord
+	(*v1.ConfirmDiskResponse)(nil),       // 51: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	37, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3184,51 +3206,53 @@ var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	8,  // 25: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
 	43, // 26: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
 	10, // 27: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
-	47, // 28: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	48, // 29: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
-	0,  // 30: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 31: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	47, // 32: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	0,  // 33: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 34: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 35: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 36: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	33, // 37: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	24, // 38: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	43, // 39: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	24, // 40: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	24, // 41: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	0,  // 42: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	32, // 43: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 44: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 45: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 46: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	34, // 47: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	36, // 48: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 49: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 50: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 51: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 52: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	30, // 53: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	28, // 54: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 55: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	25, // 56: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
-	18, // 57: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 58: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 59: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 60: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	27, // 61: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	31, // 62: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	29, // 63: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 64: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	26, // 65: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
-	33, // 66: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	49, // 67: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	59, // [59:68] is the sub-list for method output_type
-	50, // [50:59] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	47, // 28: rootdiff.peer.v1.MetadataEntry.group_changes:type_name -> rootdiff.peer.v1.GroupChange
+	48, // 29: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	49, // 30: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
+	0,  // 31: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
+	8,  // 32: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
+	48, // 33: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	50, // 34: rootdiff.peer.v1.MetadataSnapshot.groups:type_name -> rootdiff.peer.v1.GroupRecord
+	0,  // 35: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
+	38, // 36: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 37: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
+	38, // 38: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	33, // 39: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	24, // 40: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	43, // 41: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
+	24, // 42: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	24, // 43: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
+	0,  // 44: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	32, // 45: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 46: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 47: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 48: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	34, // 49: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	36, // 50: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 51: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 52: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 53: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 54: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	30, // 55: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	28, // 56: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 57: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	25, // 58: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
+	18, // 59: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 60: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 61: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 62: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	27, // 63: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	31, // 64: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	29, // 65: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 66: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	26, // 67: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
+	33, // 68: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	51, // 69: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	61, // [61:70] is the sub-list for method output_type
+	52, // [52:61] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3237,6 +3261,7 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 		return
 	}
 	file_internal_protocol_peerpb_slot_proto_init()
+	file_internal_protocol_peerpb_group_proto_init()
 	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}

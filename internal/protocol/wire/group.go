@@ -1,6 +1,11 @@
 package wire
 
 import (
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -15,11 +20,43 @@ const (
 	GroupHeartbeatTimeout  = GroupLeaseDuration / 2
 )
 
+// GroupStallTimeout is how long a live member may stay in one handler call, or leave a batch unconfirmed, before it loses
+// its shards. It does not apply to stored cursors without a fenced sink.
+const GroupStallTimeout = 5 * time.Minute
+
+var generatedMemberID = regexp.MustCompile(`^auto-[\w./:@-]*-[A-Z2-7]{13}$`)
+
+// GenerateMemberID returns a unique ID that tells an operator where the member runs.
+func GenerateMemberID(origin string) string {
+	return fmt.Sprintf("auto-%.64s-%.13s", unsafeShellCharacters.ReplaceAllString(origin, "_"), rand.Text())
+}
+
+// IsGeneratedMemberID reports whether id is a result of GenerateMemberID.
+func IsGeneratedMemberID(id string) bool { return generatedMemberID.MatchString(id) }
+
+var unsafeShellCharacters = regexp.MustCompile(`[^\w./:@-]`)
+
+func quoteForShell(text string) string {
+	if !unsafeShellCharacters.MatchString(text) {
+		return text
+	}
+	quoted := strconv.Quote(text)
+	return "$'" + strings.ReplaceAll(quoted[1:len(quoted)-1], "'", `\'`) + "'"
+}
+
+// FormatRemovalCommand returns the command that passes on the shards of a stopped member.
+func FormatRemovalCommand(group, member string) string {
+	return fmt.Sprintf("rootdiff consumer remove %s --member %s", quoteForShell(group), quoteForShell(member))
+}
+
+// DescribeBlockingMember says that shardCount shards wait for a member, and how to end the wait.
+func DescribeBlockingMember(group, member string, shardCount int) string {
+	return fmt.Sprintf("%d shards of group %q wait for member %q, which may still apply an unconfirmed batch; "+
+		"restart it with that member ID or, once it has certainly stopped, run: %s", shardCount, group, member, FormatRemovalCommand(group, member))
+}
+
 // MaxConsumerNameBytes bounds the name of a consumer, an instance, a group or a member.
 const MaxConsumerNameBytes = 128
-
-// MaxUnconfirmedLeaseCount bounds the former leases of a shard that the cursor of a later batch also confirms.
-const MaxUnconfirmedLeaseCount = 32
 
 // ValidateConsumerName checks the name of a consumer, a group or a member, which may be empty. subject says which it is.
 func ValidateConsumerName(subject, name string) error {
@@ -29,6 +66,6 @@ func ValidateConsumerName(subject, name string) error {
 	return nil
 }
 
-// ErrMemberUnreachable is the cause with which a proxy cancels the Follow of a member that will not return. Its shards then
-// pass on at once, even if it has a fixed ID.
+// ErrMemberUnreachable is the cause with which a proxy cancels the Follow of a member that will not return. It then
+// leaves the group at once, even if it has a fixed ID.
 var ErrMemberUnreachable = apierror.New(apierror.Unavailable, "the member's machine has acknowledged no data for %s", GroupLeaseDuration-GroupHeartbeatInterval)

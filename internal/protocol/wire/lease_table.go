@@ -7,126 +7,126 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
+// Lease is a member's right to deliver one shard whose cursor the cluster stores.
+type Lease struct {
+	// Position is where reading continues, and stored the latest position that the coordinator is known to have.
+	Position, stored Receipt
+	lastBatchNumber  uint64
+	// deliveredBatchNumber is HeldLease.delivered_position.
+	deliveredBatchNumber uint64
+}
+
+// NewReceipt returns the receipt of the lease's next batch.
+func (l *Lease) NewReceipt(cursor string) Receipt {
+	l.lastBatchNumber++
+	return Receipt{Shard: l.Position.Shard, LeaseID: l.Position.LeaseID, BatchNumber: l.lastBatchNumber, Cursor: cursor}
+}
+
+// RecordBatch follows the success of a handler. needsConfirmation is true if that has only passed on a batch that changes the copy.
+func (l *Lease) RecordBatch(receipt Receipt, needsConfirmation bool) {
+	l.Position = receipt
+	if needsConfirmation {
+		l.deliveredBatchNumber = receipt.BatchNumber
+	}
+}
+
+// RecordStored follows an answer which shows that the coordinator has stored receipt.
+func (l *Lease) RecordStored(receipt Receipt) {
+	if receipt.BatchNumber >= l.stored.BatchNumber {
+		l.stored = receipt
+	}
+	if receipt.BatchNumber > l.Position.BatchNumber {
+		l.Position = receipt
+	}
+}
+
+// MayStartSnapshot reports whether Position is a committed start of a snapshot, which no confirmation can have replaced.
+func (l *Lease) MayStartSnapshot() bool {
+	return l.Position.StartsSnapshot && l.Position.BatchNumber == l.lastBatchNumber
+}
+
+// DiscardUnconfirmed makes reading continue from a position that the coordinator has stored.
+func (l *Lease) DiscardUnconfirmed() { l.Position = l.stored }
+
 // LeaseTable is a member's side of the cursors that the cluster stores; package group describes the protocol.
 // It has no clock, and is not safe for concurrent use. The zero value is empty.
 type LeaseTable struct {
-	// granted has the latest lease of each shard, and active the progress under the lease that the member reads with.
-	granted map[uint32]*rootdiffv1.ShardLease
-	active  map[uint32]*Receipt
-	// ended has the last receipts of former leases, oldest first, until the coordinator has them.
-	ended []Receipt
-	// resetShards has the shards whose stored cursor was cleared since the last answer. The next may still name the old one.
-	resetShards []uint32
+	// granted has the leases of the last assignment, and active those that the member reads with. Both are indexed by shard.
+	granted, active map[uint32]*Lease
+	// ended has the leases that were active, until a heartbeat that says so is answered.
+	ended []*Lease
 }
 
-// ListReceipts returns the receipts for a heartbeat. Its first endedCount are those of former leases.
-func (t *LeaseTable) ListReceipts(includesActive bool) (receipts []string, endedCount int) {
-	for _, receipt := range t.ended {
-		receipts = append(receipts, receipt.String())
-	}
-	if includesActive {
-		for _, receipt := range t.active {
-			receipts = append(receipts, receipt.String())
+// AddToHeartbeat lists the leases in heartbeat. Unless isDeferred, it also confirms the ended ones and, with NeedsLeases, all others.
+func (t *LeaseTable) AddToHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, isDeferred bool) {
+	addLease := func(lease *Lease, isEnded bool) {
+		heartbeat.Leases = append(heartbeat.Leases,
+			&rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID, DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded})
+		if !isDeferred && (isEnded || heartbeat.NeedsLeases) && lease.Position.BatchNumber > lease.stored.BatchNumber && lease.Position.Cursor != "" {
+			heartbeat.Cursors = append(heartbeat.Cursors, lease.Position.String())
 		}
 	}
-	return receipts, len(t.ended)
+	for _, lease := range t.ended {
+		addLease(lease, true)
+	}
+	for _, lease := range t.active {
+		addLease(lease, false)
+	}
+	for shard, lease := range t.granted {
+		if lease != t.active[shard] {
+			addLease(lease, false)
+		}
+	}
 }
 
-// ListActiveLeases returns the shard and ID of each lease that the member reads with.
-func (t *LeaseTable) ListActiveLeases() (leases []*rootdiffv1.ShardLease) {
-	for shard, receipt := range t.active {
-		leases = append(leases, &rootdiffv1.ShardLease{Shard: shard, Id: receipt.LeaseID})
-	}
-	return leases
-}
-
-// AdoptLeases takes the answer to a heartbeat that had endedCount from ListReceipts. It reports whether a shard that the
-// member reads has a new lease or was rewound, so that the member must stop and call ActivateLeases.
-func (t *LeaseTable) AdoptLeases(leases []*rootdiffv1.ShardLease, endedCount int) (needsRestart bool) {
-	t.ended = slices.Delete(t.ended, 0, endedCount)
-	if t.granted == nil {
-		t.granted, t.active = map[uint32]*rootdiffv1.ShardLease{}, map[uint32]*Receipt{}
-	}
-	for _, lease := range leases {
-		t.granted[lease.Shard] = lease
-		switch receipt := t.active[lease.Shard]; {
-		case receipt == nil:
-		case receipt.LeaseID == lease.Id && receipt.RewindCount == lease.RewindCount:
-			if !slices.Contains(t.resetShards, lease.Shard) {
-				receipt.SafeCursor = lease.Cursor
-			}
+// AdoptLeases takes the answer to heartbeat, and returns the shards that the member may read. needsRestart is true if one
+// that it reads has a new lease, so that it must stop and call ActivateLeases.
+func (t *LeaseTable) AdoptLeases(heartbeat *rootdiffv1.GroupHeartbeat, answers []*rootdiffv1.ShardLease) (shards []uint32, needsRestart bool) {
+	granted := make(map[uint32]*Lease, len(answers))
+	for _, answer := range answers {
+		stored := Receipt{Shard: answer.Shard, LeaseID: answer.Id, BatchNumber: answer.BatchNumber, StartsSnapshot: answer.StartsSnapshot, Cursor: answer.GetCursor()}
+		isAnswered := func(lease *Lease) bool {
+			return lease != nil && lease.Position.Shard == answer.Shard && lease.Position.LeaseID == answer.Id
+		}
+		lease := t.active[answer.Shard]
+		switch {
+		case isAnswered(lease):
+		case isAnswered(t.granted[answer.Shard]):
+			lease, needsRestart = t.granted[answer.Shard], needsRestart || lease != nil
+		case slices.ContainsFunc(t.ended, isAnswered):
+			continue // It ended while heartbeat was in flight.
 		default:
-			needsRestart = true
+			lease, needsRestart = &Lease{Position: stored}, needsRestart || lease != nil
+		}
+		if answer.Cursor != nil {
+			lease.RecordStored(stored)
+		}
+		granted[answer.Shard], shards = lease, append(shards, answer.Shard)
+	}
+	for _, held := range heartbeat.Leases {
+		if held.IsEnded {
+			t.ended = t.ended[1:]
 		}
 	}
-	t.resetShards = nil
-	return needsRestart
+	t.granted = granted
+	return shards, needsRestart
 }
 
-// ActivateLeases ends every lease but the latest ones of the sorted shards, and returns the last receipts of those that it ends.
-// No handler may be running.
-func (t *LeaseTable) ActivateLeases(shards []uint32) (ended []Receipt) {
-	maps.DeleteFunc(t.active, func(shard uint32, receipt *Receipt) bool {
-		_, isKept := slices.BinarySearch(shards, shard)
-		hasEnded := !isKept || receipt.LeaseID != t.granted[shard].Id
-		if hasEnded {
-			ended = append(ended, *receipt)
-		}
-		return hasEnded
-	})
-	for _, shard := range shards {
-		lease, previous := t.granted[shard], t.active[shard]
-		if previous != nil && previous.RewindCount == lease.RewindCount {
-			continue
-		}
-		t.active[shard] = &Receipt{Shard: shard, LeaseID: lease.Id, RewindCount: lease.RewindCount, Cursor: lease.Cursor, SafeCursor: lease.Cursor}
-		if previous != nil {
-			t.active[shard].BatchCount = previous.BatchCount
+// ActivateLeases ends every lease but those of the last answer. No handler may be running.
+func (t *LeaseTable) ActivateLeases() {
+	for shard, lease := range t.active {
+		if lease != t.granted[shard] {
+			t.ended = append(t.ended, lease)
 		}
 	}
-	t.ended = append(t.ended, ended...)
-	return ended
+	t.active = maps.Clone(t.granted)
 }
 
-// GetReceipt returns the progress of an active shard. Its Cursor is where reading continues.
-func (t *LeaseTable) GetReceipt(shard uint32) Receipt { return *t.active[shard] }
-
-// RecordBatch follows the return of a handler, whatever its result. cursor is empty if it failed.
-func (t *LeaseTable) RecordBatch(shard uint32, cursor string, mayChangeCopy bool) {
-	*t.active[shard] = t.active[shard].AddBatch(cursor, mayChangeCopy)
+// EndLeases ends every lease. No handler may be running.
+func (t *LeaseTable) EndLeases() {
+	t.granted = nil
+	t.ActivateLeases()
 }
 
-// RecordReset follows the confirmation of the result of ResetCursor.
-func (t *LeaseTable) RecordReset(shard uint32) {
-	*t.active[shard], t.resetShards = t.active[shard].ResetCursor(), append(t.resetShards, shard)
-}
-
-// DiscardUnconfirmed makes every shard continue from a cursor that the coordinator has stored.
-func (t *LeaseTable) DiscardUnconfirmed() {
-	for _, receipt := range t.active {
-		if receipt.Cursor != "" {
-			receipt.Cursor = receipt.SafeCursor
-		}
-	}
-}
-
-// ResetCursor returns the receipt that clears the stored cursor. It must be confirmed before a resnapshot changes the copy,
-// because a hold can make the refused cursor valid again.
-func (r Receipt) ResetCursor() Receipt {
-	r.Cursor, r.SafeCursor = "", ""
-	return r.AddBatch("", true)
-}
-
-// NeedsSnapshot reports whether no cursor describes the member's copy.
-func (r Receipt) NeedsSnapshot() bool { return r.Cursor == "" && r.SafeCursor == "" }
-
-// AddBatch returns the receipt after a further batch. cursor is empty if that failed.
-func (r Receipt) AddBatch(cursor string, mayChangeCopy bool) Receipt {
-	if cursor != "" {
-		r.Cursor = cursor
-	}
-	if mayChangeCopy {
-		r.BatchCount++
-	}
-	return r
-}
+// GetLease returns the active lease of shard, or nil.
+func (t *LeaseTable) GetLease(shard uint32) *Lease { return t.active[shard] }

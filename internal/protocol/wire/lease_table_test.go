@@ -8,14 +8,25 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
-func TestAnswerFromBeforeResetDoesNotRestoreTheCursor(t *testing.T) {
+func TestAnswerFromBeforeASnapshotDoesNotRestoreTheCursor(t *testing.T) {
 	var table LeaseTable
-	leases := []*rootdiffv1.ShardLease{{Id: 1, Cursor: "refused"}}
-	table.AdoptLeases(leases, 0)
-	table.ActivateLeases([]uint32{0})
-	table.RecordReset(0)
-	table.RecordBatch(0, "snapshot", true)
-	table.AdoptLeases(leases, 0)
-	table.DiscardUnconfirmed()
-	require.Empty(t, table.GetReceipt(0).Cursor)
+	answers := []*rootdiffv1.ShardLease{{Id: 1, Cursor: new("refused")}}
+	table.AdoptLeases(&rootdiffv1.GroupHeartbeat{}, answers)
+	table.ActivateLeases()
+	lease := table.GetLease(0)
+	start := lease.NewReceipt("root")
+	start.StartsSnapshot = true
+	lease.RecordStored(start)
+	lease.RecordBatch(lease.NewReceipt("snapshot"), true)
+	table.AdoptLeases(&rootdiffv1.GroupHeartbeat{}, answers)
+	lease.DiscardUnconfirmed()
+	require.Equal(t, start, lease.Position)
+}
+
+func TestRemovalCommandQuotesItsArguments(t *testing.T) {
+	generated := GenerateMemberID("[::1]:80 $(id)")
+	require.True(t, IsGeneratedMemberID(generated))
+	require.False(t, IsGeneratedMemberID("auto-1"))
+	require.Equal(t, "rootdiff consumer remove archive --member "+generated, FormatRemovalCommand("archive", generated))
+	require.Equal(t, `rootdiff consumer remove $'a b' --member $'\'; $(id)\n\x1b'`, FormatRemovalCommand("a b", "'; $(id)\n\x1b"))
 }

@@ -249,7 +249,7 @@ func (r *run) awaitFollowers(ctx context.Context) {
 	_ = retryUntilSuccess(ctx, recoveryTimeout/3, func(context.Context) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if copied := r.history.UnfencedCopy; copied != nil && (copied.pausedCount > 0 || len(copied.listDifferences(r.history.Final)) > 0) {
+		if slices.ContainsFunc(r.history.SharedCopies, func(copied *SharedCopy) bool { return !copied.hasConverged(r.history.Final) }) {
 			return errors.New("the unfenced copy differs")
 		}
 		followers := r.history.Followers

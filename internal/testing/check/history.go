@@ -335,8 +335,8 @@ type History struct {
 	FreshnessClaims []FreshnessClaim
 	Diffs           []*Diff
 	Followers       []*Follower
-	// Group, UnfencedCopy and Hold are nil on an external cluster.
-	UnfencedCopy *UnfencedCopy
+	// Group, SharedCopies and Hold are nil on an external cluster.
+	SharedCopies []*SharedCopy
 	Group        *Group
 	Hold         *Hold
 	Faults       []Fault

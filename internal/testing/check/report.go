@@ -78,7 +78,7 @@ var validators = []struct {
 	{"bad_roots_refused", validateBadRoots},
 	{"follow_exactly_once", validateFollowers},
 	{"groups_exactly_once", validateGroup},
-	{"stored_cursors_converge", validateUnfencedCopy},
+	{"stored_cursors_converge", validateSharedCopies},
 	{"holds_exact", validateHold},
 	{"reconciliation_exact", validateReconciliations},
 	{"commits_unaffected", validateCommitLatency},

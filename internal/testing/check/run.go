@@ -297,7 +297,7 @@ func (r *run) recordHistory(parent context.Context) error {
 		actors.Go(func() { r.refreshTopology(ctx) })
 	} else {
 		actors.Go(func() { r.runGroup(ctx) })
-		actors.Go(func() { r.runUnfencedGroup(ctx) })
+		actors.Go(func() { r.runStoredCursorGroups(ctx) })
 		actors.Go(func() { r.runHeldConsumer(ctx) })
 	}
 	actors.Go(func() { r.runHTTPWatcher(ctx) })

@@ -104,7 +104,7 @@ func newSample() *sample {
 	s.Followers = append(s.Followers, &Follower{Initial: []StoredCursor{{"2", s.roots[1]}}, UsesHTTP: true, Filter: s.Followers[0].Filter, Batches: slices.Clone(s.Followers[0].Batches[2:])})
 	s.Group = &Group{Storage: *s.Followers[0], Takeovers: []Takeover{{0, 8 * time.Second}, {10 * time.Second, 12 * time.Second}}}
 	s.Group.Storage.Batches = slices.Clone(s.Group.Storage.Batches)
-	s.UnfencedCopy = &UnfencedCopy{Contents: []map[string]Hash{maps.Clone(s.Final[0].Contents)}, BatchCount: 1}
+	s.SharedCopies = []*SharedCopy{{Contents: []map[string]Hash{maps.Clone(s.Final[0].Contents)}, BatchCount: 1}}
 	heldDiff := *s.Diffs[0]
 	heldDiff.IsHeld, heldDiff.Changes, heldDiff.Call, heldDiff.Return = true, slices.Clone(heldDiff.Changes), 11*time.Second, 11*time.Second
 	s.Hold, s.Diffs = &Hold{}, append(s.Diffs, &heldDiff)
@@ -356,9 +356,10 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"late takeover":            func(s *sample) { s.Group.Takeovers[1].End = 16 * time.Second },
 	},
 	"stored_cursors_converge": {
-		"a stale value": func(s *sample) { s.UnfencedCopy.Contents[0]["p/a"] = hashText("stale") },
-		"a deleted key": func(s *sample) { s.UnfencedCopy.Contents[0]["p/b"] = hashText("stale") },
-		"a missing key": func(s *sample) { delete(s.UnfencedCopy.Contents[0], "p/a") },
+		"a stale value": func(s *sample) { s.SharedCopies[0].Contents[0]["p/a"] = hashText("stale") },
+		"a deleted key": func(s *sample) { s.SharedCopies[0].Contents[0]["p/b"] = hashText("stale") },
+		"two members":   func(s *sample) { s.SharedCopies[0].Errors = []string{"shard 0 has two members"} },
+		"a missing key": func(s *sample) { delete(s.SharedCopies[0].Contents[0], "p/a") },
 	},
 	"holds_exact": {
 		"refused":       func(s *sample) { s.Diffs[len(s.Diffs)-1].IsRefused = true },

@@ -54,7 +54,7 @@ func Create(ctx context.Context, store *client.Client, directory string, onProgr
 	if err != nil {
 		return nil, err
 	}
-	manifest := &Manifest{Version: formatVersion, ClusterID: client.ClusterID(topology.ClusterId).String(),
+	manifest := &Manifest{Version: formatVersion, ClusterID: client.ClusterID(topology.ClusterId).String(), FormerShardCounts: topology.FormerShardCounts,
 		CreatedAt: time.Now().UTC().Truncate(time.Second), ShardCount: topology.ShardCount, Shards: make([]Shard, topology.ShardCount)}
 	roots, err := store.ListShards(ctx)
 	if err != nil {

@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	formatVersion    = 1
+	// formatVersion 2 added FormerShardCounts.
+	formatVersion    = 2
 	manifestFileName = "manifest.json"
 )
 
@@ -31,6 +32,8 @@ type Manifest struct {
 	ClusterID  string    `json:"cluster_id"`
 	CreatedAt  time.Time `json:"created_at"`
 	ShardCount uint32    `json:"shard_count"`
+	// FormerShardCounts are those of the clusters from whose backups the cluster descends.
+	FormerShardCounts []uint32 `json:"former_shard_counts,omitempty"`
 	// Shards is indexed by shard.
 	Shards []Shard `json:"shards"`
 	// SHA256 covers the compact JSON form of the manifest in which this field is empty.
@@ -82,8 +85,8 @@ func readManifest(directory string) (*Manifest, error) {
 	// Version is decoded even if another field has a type of a later version.
 	var manifest Manifest
 	err = json.Unmarshal(data, &manifest)
-	if manifest.Version != formatVersion && (err == nil || manifest.Version != 0) {
-		return nil, fmt.Errorf("%s: expected format version %d, actual %d", path, formatVersion, manifest.Version)
+	if (manifest.Version < 1 || manifest.Version > formatVersion) && (err == nil || manifest.Version != 0) {
+		return nil, fmt.Errorf("%s: expected format version 1 to %d, actual %d", path, formatVersion, manifest.Version)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -41,6 +42,11 @@ func Restore(ctx context.Context, store *client.Client, directory string, onProg
 	onProgress("inspecting", 0, 0)
 	if err := manifest.checkClusterIsSubset(ctx, store, directory); err != nil {
 		return nil, err
+	}
+	if shardCounts := append(slices.Clone(manifest.FormerShardCounts), manifest.ShardCount); len(shardCounts) > 1 || manifest.ShardCount != topology.ShardCount {
+		if err := store.RecordRestore(ctx, shardCounts); err != nil {
+			return nil, fmt.Errorf("record the shard counts of the backup: %w", err)
+		}
 	}
 	if err := manifest.writeRecords(ctx, store, directory, onProgress); err != nil {
 		return nil, fmt.Errorf("%w; the restore is incomplete, run it again", err)

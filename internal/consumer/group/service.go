@@ -1,0 +1,196 @@
+package group
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// maxEntryBytes is exceeded by at most one group.
+	maxEntryBytes = 2 << 20
+	// maxProblemCount bounds the blocking members that the status of the cluster names.
+	maxProblemCount = 16
+)
+
+// Service replicates the decisions of a Coordinator during one term of metadata leadership. It is safe for concurrent use.
+type Service struct {
+	term          context.Context
+	leader        metadata.Leader
+	listCommitted func() []*peerpb.GroupRecord
+	clock         metadata.Clock
+	// saveMutex keeps the changes in order, and lets concurrent callers share a commit. It precedes mutex.
+	saveMutex sync.Mutex
+
+	mutex       sync.Mutex // Guards coordinator.
+	coordinator *Coordinator
+}
+
+// NewService starts a term, which ends with term. listCommitted returns the records of this node's Table.
+func NewService(term context.Context, leader metadata.Leader, listCommitted func() []*peerpb.GroupRecord) *Service {
+	records := listCommitted()
+	var newestUnixMs int64
+	for _, record := range records {
+		newestUnixMs = max(newestUnixMs, record.ContactUnixMs)
+	}
+	clock := metadata.NewClock(newestUnixMs, time.Now())
+	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: NewCoordinator(records, clock.GetOrigin())}
+}
+
+// runLocked passes action the time of the term.
+func (s *Service) runLocked(action func(now time.Time)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action(s.clock.ConvertTime(time.Now()))
+}
+
+// CoordinateGroups answers the heartbeats that a Forwarder has collected.
+func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
+	state := s.leader.GetState()
+	topology := &rootdiffv1.Topology{ShardCount: state.Config.ShardCount, FormerShardCounts: state.FormerShardCounts}
+	var results []Result
+	s.runLocked(func(now time.Time) { results = s.coordinator.ApplyHeartbeats(request.Heartbeats, topology, now) })
+	if slices.ContainsFunc(results, func(result Result) bool { return result.NeedsQuorum }) {
+		if err := s.commitAnswers(ctx); err != nil {
+			return nil, err
+		}
+	}
+	response := &peerpb.GroupAssignments{Results: make([]*peerpb.GroupResult, len(results))}
+	for index, result := range results {
+		response.Results[index] = &peerpb.GroupResult{Assignment: result.Assignment}
+		if result.Err != nil {
+			refusal := apierror.Convert(result.Err)
+			response.Results[index].Error = &rootdiffv1.Error{Code: string(refusal.Code), Message: refusal.Message}
+		}
+	}
+	return response, nil
+}
+
+// commitAnswers returns nil once all earlier changes are replicated, and a quorum has confirmed this leader.
+func (s *Service) commitAnswers(ctx context.Context) error {
+	hasCommitted, err := s.saveChanges(false)
+	if hasCommitted || err != nil {
+		return err
+	}
+	return s.leader.ConfirmLeadership(ctx)
+}
+
+// saveChanges fails only at the end of the term.
+func (s *Service) saveChanges(isPeriodic bool) (hasCommitted bool, _ error) {
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
+	var changes []*peerpb.GroupChange
+	s.runLocked(func(now time.Time) { changes = s.coordinator.TakeChanges(isPeriodic, now) })
+	for len(changes) > 0 {
+		entry := &peerpb.MetadataEntry{}
+		for entryBytes := 0; len(changes) > 0 && entryBytes < maxEntryBytes; changes = changes[1:] {
+			entry.GroupChanges, entryBytes = append(entry.GroupChanges, changes[0]), entryBytes+proto.Size(changes[0])
+		}
+		// The changes exist nowhere else, and repeating an entry is harmless.
+		for err := s.leader.Propose(s.term, entry); err != nil; err = s.leader.Propose(s.term, entry) {
+			if !wait.Sleep(s.term, batchWindow) {
+				return false, err
+			}
+		}
+		hasCommitted = true
+	}
+	return hasCommitted, nil
+}
+
+// RunRound samples the shards' generations and replicates what is due. The leader calls it after each heartbeat interval.
+func (s *Service) RunRound() {
+	if generations := metadata.ListGenerations(s.leader); len(generations) > 0 {
+		s.runLocked(func(now time.Time) { s.coordinator.RecordGenerations(generations, now) })
+	}
+	_, _ = s.saveChanges(true) // The term has ended.
+}
+
+// ListConsumers returns the groups in any order, without their holds and expiry.
+func (s *Service) ListConsumers() (consumers []*rootdiffv1.ConsumerStatus) {
+	s.runLocked(func(now time.Time) { consumers = s.coordinator.ListConsumers(now) })
+	return consumers
+}
+
+// ListProblems describes the members for which shards wait.
+func (s *Service) ListProblems() (problems []string) {
+	for _, consumer := range s.ListConsumers() {
+		for _, blocker := range consumer.BlockingMembers {
+			problems = append(problems, wire.DescribeBlockingMember(consumer.Name, blocker.Member, len(blocker.Shards)))
+		}
+	}
+	slices.Sort(problems)
+	if excess := len(problems) - maxProblemCount; excess > 0 {
+		problems = append(problems[:maxProblemCount], fmt.Sprintf(`groups wait for %d further members; see "rootdiff consumer list"`, excess))
+	}
+	return problems
+}
+
+// Slot is what a hold must keep for one group.
+type Slot struct {
+	Name, Instance string
+	ID             wire.SlotID
+	Shards         []uint32
+	// FromGenerations is parallel to Shards. It has the oldest generation that each committed cursor needs, or 0.
+	FromGenerations []uint64
+	// ReportedUnixMs is the last request of any member.
+	ReportedUnixMs int64
+}
+
+// ListSlots returns a slot for each committed group.
+func (s *Service) ListSlots() (slots []Slot) {
+	for _, record := range s.listCommitted() {
+		slot := Slot{Name: record.Name, Instance: record.Instance, ID: wire.NewGroupSlotID(record.Name, record.Instance), ReportedUnixMs: record.ContactUnixMs}
+		for _, shard := range record.Shards {
+			if !shard.IsVacated {
+				slot.Shards, slot.FromGenerations = append(slot.Shards, shard.Shard), append(slot.FromGenerations, shard.Generation)
+			}
+		}
+		s.runLocked(func(time.Time) {
+			if g := s.coordinator.groups[getRecordID(record)]; g != nil {
+				slot.ReportedUnixMs = g.contactAt.UnixMilli()
+			}
+		})
+		slots = append(slots, slot)
+	}
+	return slots
+}
+
+// RemoveGroups forgets the groups among consumers, with their cursors.
+func (s *Service) RemoveGroups(ctx context.Context, consumers []*rootdiffv1.ConsumerStatus) error {
+	s.runLocked(func(time.Time) {
+		for _, consumer := range consumers {
+			s.coordinator.RemoveGroup(ID{consumer.Name, consumer.Instance})
+		}
+	})
+	return s.commitAnswers(ctx)
+}
+
+// RemoveMember serves a request that names a member. It waits for the membership of one that has just stopped to expire.
+func (s *Service) RemoveMember(ctx context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
+	response, deadline := &rootdiffv1.RemoveConsumerResponse{}, time.Now().Add(wire.GroupLeaseDuration+wire.GroupHeartbeatInterval)
+	for {
+		var refusal error
+		s.runLocked(func(now time.Time) {
+			response.Consumers, refusal = s.coordinator.RemoveMember(request.Name, request.Instance, request.Member, now)
+		})
+		if errors.Is(refusal, apierror.ConditionFailed) && time.Now().Before(deadline) && wait.Sleep(ctx, batchWindow) {
+			continue
+		}
+		if err := s.commitAnswers(ctx); err != nil {
+			return nil, err
+		}
+		return response, refusal
+	}
+}

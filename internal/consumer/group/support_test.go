@@ -1,0 +1,167 @@
+package group
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const groupName = "archive"
+
+func newTopology(shardCount uint32) *rootdiffv1.Topology {
+	return &rootdiffv1.Topology{ClusterId: make([]byte, 16), ShardCount: shardCount}
+}
+
+func buildCursor(shard uint32, generation uint64) string {
+	return string((&client.Doorbell{Shard: shard, Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())
+}
+
+func buildReceipt(lease *rootdiffv1.ShardLease, batchNumber, generation uint64) string {
+	return wire.Receipt{Shard: lease.Shard, LeaseID: lease.Id, BatchNumber: batchNumber, Cursor: buildCursor(lease.Shard, generation)}.String()
+}
+
+// harness has one group, and replicates what a Service would.
+type harness struct {
+	*testing.T
+	now          time.Time
+	topology     *rootdiffv1.Topology
+	coordinator  *Coordinator
+	table        Table
+	processCount uint64
+	entryCount   int
+}
+
+func newHarness(t *testing.T, shardCount uint32) *harness {
+	h := &harness{T: t, now: time.Unix(1e9, 0), topology: newTopology(shardCount), table: Table{}}
+	h.replaceCoordinator()
+	return h
+}
+
+func (h *harness) replaceCoordinator() { h.coordinator = NewCoordinator(h.table.ListRecords(), h.now) }
+
+func (h *harness) saveChanges(isPeriodic bool) {
+	if changes := h.coordinator.TakeChanges(isPeriodic, h.now); len(changes) > 0 {
+		h.table.ApplyChanges(proto.CloneOf(&peerpb.MetadataEntry{GroupChanges: changes}).GroupChanges)
+		h.entryCount++
+	}
+}
+
+// applyRequest replicates nothing.
+func (h *harness) applyRequest(request *rootdiffv1.GroupHeartbeat) Result {
+	request.Group = groupName
+	valid, err := ValidateHeartbeat(request, h.topology)
+	require.NoError(h, err)
+	return h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{valid}, h.topology, h.now)[0]
+}
+
+func (h *harness) sendRequest(request *rootdiffv1.GroupHeartbeat) Result {
+	result := h.applyRequest(request)
+	if result.NeedsQuorum {
+		h.saveChanges(false)
+	}
+	return result
+}
+
+func (h *harness) confirm(cursors ...string) error {
+	return h.sendRequest(&rootdiffv1.GroupHeartbeat{IsConfirmation: true, Cursors: cursors}).Err
+}
+
+func (h *harness) getStatus() *rootdiffv1.ConsumerStatus {
+	return h.coordinator.ListConsumers(h.now)[0]
+}
+
+func (h *harness) getCommittedShard(index int) *peerpb.GroupShard {
+	return h.table[ID{groupName, wire.GroupInstancePrefix}].Shards[index]
+}
+
+// process is one run of a member with stored cursors and deferred confirmation.
+type process struct {
+	h                          *harness
+	member                     string
+	id, answerCount            uint64
+	isFenced, allowsResnapshot bool
+	replacedID                 uint64
+	isStalled                  bool
+	leases                     wire.LeaseTable
+	shards                     []uint32
+	blockers                   []*rootdiffv1.BlockingMember
+}
+
+func (h *harness) newProcess(member string, isFenced bool) *process {
+	h.processCount++
+	return &process{h: h, member: member, id: h.processCount, isFenced: isFenced}
+}
+
+// startProcess returns once the process has run for longer than any wait that a clock ends.
+func (h *harness) startProcess(member string, isFenced bool) *process {
+	p := h.newProcess(member, isFenced)
+	h.runProcesses(3*recoveryDuration, p)
+	return p
+}
+
+func (h *harness) runProcesses(duration time.Duration, processes ...*process) {
+	for range duration / wire.GroupHeartbeatInterval {
+		h.now = h.now.Add(wire.GroupHeartbeatInterval)
+		for _, p := range processes {
+			require.NoError(h, p.renew())
+		}
+	}
+}
+
+func (p *process) buildHeartbeat() *rootdiffv1.GroupHeartbeat {
+	heartbeat := &rootdiffv1.GroupHeartbeat{Member: p.member, StoresCursors: true, HasFencedSink: p.isFenced, ProcessId: p.id, AnswerCount: p.answerCount,
+		AllowsResnapshot: p.allowsResnapshot, IsStalled: p.isStalled, ReplacedProcessId: p.replacedID}
+	p.leases.AddToHeartbeat(heartbeat, true)
+	for _, lease := range heartbeat.Leases {
+		if !lease.IsEnded {
+			heartbeat.Shards = append(heartbeat.Shards, lease.Shard)
+		}
+	}
+	return heartbeat
+}
+
+func (p *process) adoptAnswer(heartbeat *rootdiffv1.GroupHeartbeat, assignment *rootdiffv1.GroupAssignment) {
+	if assignment.OtherProcessId != 0 {
+		p.replacedID = assignment.OtherProcessId
+		return
+	}
+	p.shards, _ = p.leases.AdoptLeases(heartbeat, assignment.Leases)
+	p.blockers = assignment.BlockingMembers
+	p.answerCount++
+}
+
+func (p *process) renew() error {
+	heartbeat := p.buildHeartbeat()
+	result := p.h.sendRequest(heartbeat)
+	if result.Err == nil {
+		p.adoptAnswer(heartbeat, result.Assignment)
+		p.leases.ActivateLeases()
+	}
+	return result.Err
+}
+
+func (p *process) buildLastHeartbeat() *rootdiffv1.GroupHeartbeat {
+	p.leases.EndLeases()
+	heartbeat := p.buildHeartbeat()
+	heartbeat.IsLast, heartbeat.IsLeaving = true, true
+	return heartbeat
+}
+
+func (p *process) leave() { require.NoError(p.h, p.h.sendRequest(p.buildLastHeartbeat()).Err) }
+
+// deliverBatch returns the receipt of a batch with changes.
+func (p *process) deliverBatch(shard uint32, generation uint64) string {
+	lease := p.leases.GetLease(shard)
+	receipt := lease.NewReceipt(buildCursor(shard, generation))
+	lease.RecordBatch(receipt, true)
+	return receipt.String()
+}
+
+func (p *process) getCursor(shard uint32) string { return p.leases.GetLease(shard).Position.Cursor }
