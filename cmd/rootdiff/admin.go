@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
@@ -15,86 +14,13 @@ import (
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
-	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
-
-// dialAdmin returns a client of the first endpoint that answers, and a function that closes it.
-func (g *globalFlags) dialAdmin() (rootdiffv1.AdminClient, func(), error) {
-	connection, err := g.dialEndpoints()
-	if err != nil {
-		return nil, nil, err
-	}
-	return rootdiffv1.NewAdminClient(connection), func() { _ = connection.Close() }, nil
-}
-
-func (g *globalFlags) dialEndpoints() (*grpc.ClientConn, error) {
-	config, err := g.loadClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	var state resolver.State
-	for _, endpoint := range config.Endpoints {
-		if err := rpc.ValidateTokenAddress(endpoint, config.TLS != nil); err != nil && config.Token != "" {
-			return nil, err
-		}
-		state.Addresses = append(state.Addresses, resolver.Address{Addr: endpoint, ServerName: endpoint})
-	}
-	endpoints := manual.NewBuilderWithScheme("endpoints")
-	endpoints.InitialState(state)
-	options := append(rpc.NewDialOptions(), grpc.WithResolvers(endpoints), grpc.WithChainUnaryInterceptor(placement.ReportUnknownOutcome))
-	if config.TLS != nil {
-		options = append(options, grpc.WithTransportCredentials(rpc.NewClientCredentials(config.TLS)))
-	}
-	if config.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
-	}
-	return grpc.NewClient("endpoints:///", options...)
-}
-
-// callAdmin makes an Admin call within --timeout. method is a method expression of rootdiffv1.AdminClient. A node
-// that answers unavailable has changed nothing, so the call is repeated with the endpoints after the first.
-func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
-	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, firstError error) {
-	ctx, cancel := context.WithTimeout(ctx, global.timeout)
-	defer cancel()
-	endpoints, err := global.excludeForeignEndpoints(ctx)
-	if err != nil {
-		return response, err
-	}
-	remaining := *global
-	for remaining.endpoints = endpoints; ; remaining.endpoints = remaining.endpoints[1:] {
-		admin, closeAdmin, err := remaining.dialAdmin()
-		if err != nil {
-			return response, err
-		}
-		var server peer.Peer
-		response, err = method(admin, ctx, request, grpc.Peer(&server))
-		closeAdmin()
-		if err == nil {
-			return response, nil
-		}
-		failure := apierror.Convert(err)
-		if failure.Code != apierror.Unavailable {
-			return response, failure
-		}
-		firstError = cmp.Or[error](firstError, failure)
-		// Without server.Addr, none of the remaining endpoints has accepted a connection.
-		if server.Addr == nil || len(remaining.endpoints) <= 1 || ctx.Err() != nil {
-			return response, firstError
-		}
-	}
-}
 
 func addForceFlag(command *cobra.Command) {
 	command.Flags().Bool("force", false, "do not ask for confirmation")

@@ -28,6 +28,19 @@ type mockAdmin struct {
 	authorization  []string
 }
 
+type mockDiscovery struct {
+	rootdiffv1.UnimplementedDiscoveryServer
+}
+
+func (mockDiscovery) IdentifyCluster(context.Context, *rootdiffv1.IdentifyClusterRequest) (*rootdiffv1.IdentifyClusterResponse, error) {
+	return &rootdiffv1.IdentifyClusterResponse{ClusterId: bytes.Repeat([]byte{0xab}, 16)}, nil
+}
+
+func registerMockNode(server *grpc.Server, admin rootdiffv1.AdminServer) {
+	rootdiffv1.RegisterAdminServer(server, admin)
+	rootdiffv1.RegisterDiscoveryServer(server, mockDiscovery{})
+}
+
 func startMockAdmin(t *testing.T) *mockAdmin {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -38,7 +51,7 @@ func startMockAdmin(t *testing.T) *mockAdmin {
 		mock.authorization = metadata.ValueFromIncomingContext(ctx, "authorization")
 		return handle(ctx, request)
 	}))
-	rootdiffv1.RegisterAdminServer(server, mock)
+	registerMockNode(server, mock)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return mock
@@ -177,6 +190,7 @@ func TestLostAdminResponseExitCodes(t *testing.T) {
 				<-stream.Context().Done()
 				return stream.Context().Err()
 			}))
+			rootdiffv1.RegisterDiscoveryServer(server, mockDiscovery{})
 			go func() { _ = server.Serve(listener) }()
 			t.Cleanup(server.Stop)
 			_, err = (&mockAdmin{address: listener.Addr().String()}).runCommand("", commandLine)

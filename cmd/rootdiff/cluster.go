@@ -1,14 +1,12 @@
 package main
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
@@ -85,25 +83,18 @@ func newClusterInitCommand(global *globalFlags) *cobra.Command {
 // initializeCluster repeats request until timeout, and prints what it is waiting for every few seconds.
 func initializeCluster(command *cobra.Command, global *globalFlags, request *rootdiffv1.InitRequest, timeout time.Duration) (*rootdiffv1.InitResponse, error) {
 	const attemptTimeout = 5 * time.Second
-	admin, closeAdmin, err := global.dialAdmin()
-	if err != nil {
-		return nil, err
-	}
-	defer closeAdmin()
 	deadline := time.Now().Add(timeout)
 	for reported := ""; ; {
-		ctx, cancel := context.WithTimeout(command.Context(), min(attemptTimeout, time.Until(deadline)))
-		response, err := admin.Init(ctx, request, grpc.WaitForReady(true))
-		cancel()
+		global.timeout = min(attemptTimeout, time.Until(deadline))
+		response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Init, request)
 		if err == nil {
 			return response, nil
 		}
-		failure := apierror.Convert(err)
-		if !isTransient(failure) || command.Context().Err() != nil || time.Until(deadline) < time.Second {
-			return nil, failure
+		if !isTransient(err) || command.Context().Err() != nil || time.Until(deadline) < time.Second {
+			return nil, err
 		}
-		if failure.Message != reported {
-			reported = failure.Message
+		if message := apierror.Convert(err).Message; message != reported {
+			reported = message
 			fmt.Fprintln(command.ErrOrStderr(), reported)
 		}
 		time.Sleep(100 * time.Millisecond)

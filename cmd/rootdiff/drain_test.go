@@ -25,7 +25,7 @@ func (a drainAdmin) startServer(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	rootdiffv1.RegisterAdminServer(server, a)
+	registerMockNode(server, a)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
@@ -18,6 +19,8 @@ import (
 // globalFlags holds the flags that every command takes.
 type globalFlags struct {
 	endpoints []string
+	// clusterID is zero until --cluster-id or the first Admin call sets it.
+	clusterID client.ClusterID
 	timeout   time.Duration
 	output    string
 	tlsFiles  certificate.Files
@@ -52,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
 			if command.Annotations[ownClusterAnnotation] != "" {
 				_ = os.Unsetenv("ROOTDIFF_ENDPOINTS")
+				_ = os.Unsetenv("ROOTDIFF_CLUSTER_ID")
 			}
 			if command.Annotations[explicitPrefixAnnotation] != "" {
 				_ = os.Unsetenv("ROOTDIFF_PREFIX")
@@ -79,6 +83,10 @@ func newRootCommand() *cobra.Command {
 	})
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&global.endpoints, "endpoints", []string{"127.0.0.1:7400"}, "gRPC addresses of nodes")
+	flags.Func("cluster-id", "the `ID` of the only cluster to use or join (default: the one at more than half of --endpoints or --join)", func(text string) (err error) {
+		global.clusterID, err = client.ParseClusterID(text)
+		return err
+	})
 	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")
 	global.addOutputFlag(flags)
 	flags.StringVar(&global.tlsFiles.Authority, "cacert", "", "CA certificate file; enables TLS")

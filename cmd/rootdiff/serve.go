@@ -60,7 +60,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				goheap.PaceCollections(config.MemoryLimitBytes)
 			}
-			config.TLS, config.Release = global.tlsFiles, getRelease()
+			config.TLS, config.ClusterID, config.Release = global.tlsFiles, global.clusterID, getRelease()
 			return server.Run(command.Context(), config)
 		},
 	}

@@ -48,7 +48,7 @@ func TestTokenRevokeSucceedsOnlyOnceTheRevocationIsCertain(t *testing.T) {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		server, mock := grpc.NewServer(), &mockRevocation{checkError: test.checkError}
-		rootdiffv1.RegisterAdminServer(server, mock)
+		registerMockNode(server, mock)
 		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 

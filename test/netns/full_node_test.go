@@ -124,7 +124,7 @@ func TestScenarioNodeThatLostItsLogRebuildsWithoutSpaceForASecondCopy(t *testing
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
 		// The node creates its new log after it has linked the moved files.
 		_, err := os.Stat(filepath.Join(disks[0].mountPath, "log", "LOCK"))
-		paths, _ := filepath.Glob(filepath.Join(disks[0].mountPath, "damaged-*", "placement"))
+		paths, _ := filepath.Glob(filepath.Join(disks[0].mountPath, "damaged-*", "cluster"))
 		if err != nil || len(paths) != 1 {
 			return errors.Join(err, errors.New("the node has not moved its files"))
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 func getMembershipPath(c *Cluster, index int) string {
-	return filepath.Join(c.Nodes()[index].DataDirectory, "placement", "membership")
+	return filepath.Join(c.Nodes()[index].DataDirectory, "cluster", "membership")
 }
 
 func waitForStoredIdentity(c *Cluster, index int) {

@@ -157,6 +157,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Store_Diff_FullMethodName, &v1.DiffRequest{}, readersOfAll},
 		{v1.Store_Diff_FullMethodName, &v1.DiffRequest{From: f.cursorsByPrefix[""]}, readersOfAll},
 		{v1.Store_Follow_FullMethodName, &v1.FollowRequest{}, readersOfAll},
+		{v1.Discovery_IdentifyCluster_FullMethodName, &v1.IdentifyClusterRequest{}, anyAuthenticated},
 		{v1.Replica_GetTopology_FullMethodName, &v1.GetTopologyRequest{}, anyAuthenticated},
 		{v1.Replica_WatchFrames_FullMethodName, &v1.WatchFramesRequest{}, readers},
 		{v1.Push_PushChanges_FullMethodName, newPushRequest(nil), readersOfAll},

@@ -117,6 +117,7 @@ func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
 	rootdiffv1.RegisterGroupsServer(server, newGroupService(a))
 	peerpb.RegisterPlacementServer(server, peerService{agent: a})
+	rootdiffv1.RegisterDiscoveryServer(server, discoveryService{agent: a})
 }
 
 // Start hands placements to host, now and whenever they change, and starts the heartbeat.

@@ -20,6 +20,8 @@ type Config struct {
 	Release string
 	// JoinAddresses may include GRPCAddress.
 	JoinAddresses []string
+	// ClusterID, unless zero, is the only cluster that the node may belong to.
+	ClusterID [16]byte
 	// DialOptions follow rpc.NewDialOptions on connections to peers, and carry the peer credential.
 	DialOptions []grpc.DialOption
 	// GetLoad is called after Start, about once per second.

@@ -1,20 +1,18 @@
 package placement
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
-func expectStartOfForeignMember(t *testing.T, bugID string, node *testNode) {
-	time.Sleep(10 * time.Second)
-	var violation error
-	if node.host.Load() != nil {
-		violation = errors.New("the node runs as a member of the other cluster")
-	}
-	knownbug.ExpectFailure(t, bugID, violation)
+func (n *testNode) requireWaiting() {
+	time.Sleep(time.Minute)
+	require.Empty(n.cluster.t, n.failures)
+	require.Nil(n.cluster.t, n.host.Load())
 }
 
 func TestEmptyNodeThatReachesOnlyAnotherClusterWaits(t *testing.T) {
@@ -24,7 +22,21 @@ func TestEmptyNodeThatReachesOnlyAnotherClusterWaits(t *testing.T) {
 			node.stop()
 		}
 		c.startForeignNode(c.nodes[0].address)
-		expectStartOfForeignMember(t, "field-6", c.addNode())
+		added := c.addNode()
+		added.requireWaiting()
+		c.nodes[1].start()
+		c.nodes[2].start()
+		require.Equal(t, c.nodes[1].agent.GetClusterID(), added.waitUntilRunning().agent.GetClusterID())
+	})
+}
+
+func TestEmptyNodesDoNotJoinTheOnlyClusterInTheirList(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		c.startForeignNode("node2")
+		for _, node := range []*testNode{c.addNode(), c.addNode()} {
+			node.requireWaiting()
+		}
 	})
 }
 
@@ -36,6 +48,32 @@ func TestForeignDirectoryWithTheSameAddressWaitsForTheNetwork(t *testing.T) {
 		node := c.newNode()
 		node.fs = foreign.fs
 		c.faults.setFaults(faults{isInMinority: map[string]bool{node.address: true}})
-		expectStartOfForeignMember(t, "field-10", node.start())
+		node.start().requireWaiting()
+	})
+}
+
+func TestClusterIDSelectsTheClusterToJoin(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		c.startForeignNode("foreign")
+		node := c.newNode()
+		node.seeds, node.clusterID = []string{"foreign"}, c.nodes[0].agent.GetIdentity().ClusterID
+		node.start().requireWaiting()
+		_, err := node.getAdmin().Init(c.newContext(testTimeout), &rootdiffv1.InitRequest{})
+		require.ErrorContains(t, err, "can only join that cluster")
+		node.stop()
+		node.seeds = []string{"foreign", "absent", "node1"}
+		require.Equal(t, node.clusterID, node.start().waitUntilRunning().agent.GetIdentity().ClusterID)
+	})
+}
+
+func TestClusterIDConfirmsOrRefusesADirectory(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		node := newTestCluster(t).startForeignNode("sole")
+		node.stop()
+		node.seeds, node.clusterID = []string{"absent"}, node.agent.GetIdentity().ClusterID
+		node.start().waitUntilRunning().stop()
+		node.clusterID[0]++
+		require.ErrorContains(t, node.start().waitForFailure(), "but --cluster-id is")
 	})
 }

@@ -48,6 +48,7 @@ type testNode struct {
 	listenAddress string
 	zone          string
 	seeds         []string
+	clusterID     [16]byte
 	fs            *vfs.MemFS
 	// reachableAddresses, unless nil, lists the only addresses that the next start can dial.
 	reachableAddresses []string
@@ -255,7 +256,7 @@ func (n *testNode) start() *testNode {
 		getLoad = func() Load { return Load{} }
 	}
 	agent, err := NewAgent(Config{
-		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds,
+		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds, ClusterID: n.clusterID,
 		DialOptions:  []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
 		GetHeldBytes: func(uint32, uint64, uint64) uint64 { return 0 },
 		GetLoad:      getLoad, OnFatal: onFatal, Logger: logger,

@@ -3,13 +3,14 @@ package placement
 import (
 	"bytes"
 	"context"
-	"maps"
+	"encoding/hex"
 	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // maxSeedCheckInterval limits the backoff of a running node whose --join nodes have not confirmed its cluster.
@@ -31,21 +32,36 @@ func (a *Agent) checkClaimants(responses map[string]*peerpb.IdentifyResponse, no
 	return nil
 }
 
-// countClusterVotes gives each cluster ID one vote per --join node in responses, and one more if that cluster has
-// a member at this node's address.
-func countClusterVotes(responses map[string]*peerpb.IdentifyResponse) map[string]int {
-	votes := map[string]int{}
-	for _, response := range responses {
-		if response.IsMemberAddress {
-			votes[string(response.ClusterId)] = 1
+func (a *Agent) hasConfiguredClusterID() bool { return a.config.ClusterID != [16]byte{} }
+
+// selectListedAddresses returns those of addresses that this member knows as its cluster's. Its own --join list counts,
+// since the first member of a new cluster knows the others only from that.
+func (a *Agent) selectListedAddresses(addresses []string) []string {
+	state, seeds := a.getState(), a.listCheckedSeeds()
+	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return findNodeByAddress(state, address) == 0 && !slices.Contains(seeds, address)
+	})
+}
+
+// selectCluster returns the cluster that more than half of the --join list leads to. seeds is that list without this node's
+// advertised address. An entry for this node is no evidence against a cluster, so it counts only for one that lists it.
+func (a *Agent) selectCluster(seeds []string, responses map[string]*peerpb.IdentifyResponse) ([]byte, error) {
+	var census rpc.ClusterCensus
+	for address, response := range responses {
+		census.AddAnswer(address, response.ClusterId, response.ListedAddresses)
+	}
+	otherSeeds := slices.DeleteFunc(slices.Clone(seeds), func(address string) bool { return responses[address].GetProcessId() == a.processID })
+	allSeeds := seeds
+	if slices.Contains(a.config.JoinAddresses, a.config.GRPCAddress) {
+		allSeeds = append(slices.Clone(seeds), a.config.GRPCAddress)
+	}
+	for _, addresses := range [][]string{otherSeeds, allSeeds} {
+		census.Addresses = slices.Compact(slices.Sorted(slices.Values(addresses)))
+		if clusterID := census.SelectCluster(); clusterID != nil {
+			return clusterID, nil
 		}
 	}
-	for _, response := range responses {
-		if len(response.ClusterId) > 0 {
-			votes[string(response.ClusterId)]++
-		}
-	}
-	return votes
+	return nil, census.ExplainFailure()
 }
 
 // hasRecordAt reports whether a member or a removed node has registered address.
@@ -61,52 +77,49 @@ func (a *Agent) listCheckedSeeds() []string {
 	})
 }
 
-// checkSeeds asks the --join nodes once. One of the stored cluster confirms it, and so does a list that names only
-// this process. Another cluster needs more votes than half the list, since a single address may have been reused.
+// checkSeeds asks the --join nodes once. Config.ClusterID confirms the stored cluster, and so do one node of that cluster and a
+// list that names only this process. It fails if the list names another cluster.
 func (a *Agent) checkSeeds(ctx context.Context, timeout time.Duration) (isConfirmed bool, registeredAddresses []string, err error) {
 	state, seeds := a.getState(), a.listCheckedSeeds()
 	responses := a.identifyNodes(ctx, seeds, timeout)
-	seeds = slices.DeleteFunc(seeds, func(address string) bool { return responses[address].GetProcessId() == a.processID })
-	maps.DeleteFunc(responses, func(address string, _ *peerpb.IdentifyResponse) bool { return !slices.Contains(seeds, address) })
+	otherSeedCount := len(seeds)
 	for _, response := range responses {
-		if bytes.Equal(response.ClusterId, state.ClusterId) && response.RegisteredAddress != "" {
-			registeredAddresses = append(registeredAddresses, response.RegisteredAddress)
+		if response.ProcessId == a.processID {
+			response.ClusterId, otherSeedCount = nil, otherSeedCount-1 // The node cannot confirm itself.
+		} else if bytes.Equal(response.ClusterId, state.ClusterId) {
+			isConfirmed = true
+			if response.RegisteredAddress != "" {
+				registeredAddresses = append(registeredAddresses, response.RegisteredAddress)
+			}
 		}
 	}
-	votes := countClusterVotes(responses)
-	if len(seeds) == 0 || votes[string(state.ClusterId)] > 0 {
+	if isConfirmed || otherSeedCount == 0 || a.hasConfiguredClusterID() {
 		return true, registeredAddresses, nil
 	}
-	for address, response := range responses {
-		if votes[string(response.ClusterId)] > len(seeds)/2 {
-			return false, nil, apierror.New(apierror.ConditionFailed, "the data directory belongs to cluster %x, but --join node %s belongs to cluster %x",
-				state.ClusterId, address, response.ClusterId)
-		}
+	if clusterID, err := a.selectCluster(seeds, responses); err == nil {
+		return false, nil, apierror.New(apierror.ConditionFailed, "the data directory belongs to cluster %x, but the --join nodes %v belong to cluster %x",
+			state.ClusterId, seeds, clusterID)
 	}
 	return false, nil, nil
 }
 
-// needsSeedConfirmation reports whether the node could serve without any other, although neither its address nor
-// its --join list connects it with the stored cluster.
-func (a *Agent) needsSeedConfirmation() bool {
-	state := a.getState()
-	return state.Config.ReplicaCount == 1 &&
-		!slices.ContainsFunc(append(a.listOtherSeeds(), a.config.GRPCAddress), func(address string) bool { return hasRecordAt(state, address) })
-}
-
 // checkStoredIdentity runs before the node takes part in any Raft group. Peers that do not answer block a restart
-// only if needsSeedConfirmation; otherwise the check continues while the node runs.
+// only with one replica, where the node could serve without any other; otherwise the check continues while the node runs.
 func (a *Agent) checkStoredIdentity(ctx context.Context) error {
+	if clusterID := a.identity.Load().ClusterID; a.hasConfiguredClusterID() && clusterID != a.config.ClusterID {
+		return apierror.New(apierror.ConditionFailed, "the data directory belongs to cluster %x, but --cluster-id is %x", clusterID, a.config.ClusterID)
+	}
 	nodeID := a.identity.Load().NodeID
 	record := getNode(a.getState(), nodeID)
 	if record.State == nodeRemoved {
 		return newRemovedError(nodeID)
 	}
 	isConfirmed, addresses, err := a.checkSeeds(ctx, startupIdentifyTimeout)
-	for loggedAt := (time.Time{}); err == nil && !isConfirmed && a.needsSeedConfirmation(); {
+	for loggedAt := (time.Time{}); err == nil && !isConfirmed && a.GetReplicaCount() == 1; {
 		if time.Since(loggedAt) > waitLogInterval {
 			loggedAt = time.Now()
-			a.config.Logger.Warn("the data directory knows neither this node's address nor any --join address; waiting for a --join node to confirm its cluster")
+			a.config.Logger.Warn("waiting for a --join node to confirm the data directory's cluster; if none can, start this node with --cluster-id",
+				"cluster_id", hex.EncodeToString(a.GetClusterID()))
 		}
 		if !wait.Sleep(ctx, startupIdentifyTimeout) {
 			return ctx.Err()

@@ -27,8 +27,7 @@ func (c *testCluster) startForeignNode(address string) *testNode {
 }
 
 func TestForeignDirectoryIsRefusedOnceTheNetworkIsUp(t *testing.T) {
-	// The other cluster had the same address in the second case, so nothing speaks against it at the start.
-	for foreignAddress, mayStart := range map[string]bool{"foreign": false, "node3": true} {
+	for _, foreignAddress := range []string{"foreign", "node3"} {
 		t.Run(foreignAddress, func(t *testing.T) {
 			runInBubble(t, func(t *testing.T) {
 				c := startCluster(t, 3, newSmallConfig())
@@ -39,7 +38,7 @@ func TestForeignDirectoryIsRefusedOnceTheNetworkIsUp(t *testing.T) {
 				c.faults.setFaults(faults{isInMinority: map[string]bool{node.address: true}})
 				node.start()
 				time.Sleep(5 * time.Second)
-				require.Equal(t, mayStart, node.host.Load() != nil)
+				require.Nil(t, node.host.Load())
 				c.faults.setFaults(faults{})
 				require.ErrorContains(t, node.waitForFailure(), "the data directory belongs to cluster")
 			})

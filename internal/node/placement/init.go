@@ -127,6 +127,9 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	if a.getState() != nil {
 		return true, nil
 	}
+	if a.hasConfiguredClusterID() {
+		return true, apierror.New(apierror.ConditionFailed, "node %s runs with --cluster-id %x, so it can only join that cluster", a.config.GRPCAddress, a.config.ClusterID)
+	}
 	a.isFounding.Store(true)
 	defer a.isFounding.Store(false)
 	seeds := a.listOtherSeeds()

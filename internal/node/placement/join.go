@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -106,25 +108,29 @@ func (a *Agent) joinCluster(ctx context.Context) error {
 	return nil
 }
 
-// joinThroughSeed sends request to address, unless the other --join nodes speak for another cluster as strongly.
+// joinThroughSeed sends request to address if that belongs to the cluster that Config.ClusterID or the --join list names.
 func (a *Agent) joinThroughSeed(ctx context.Context, address string, request *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
 	seed, err := callOnce[peerpb.IdentifyResponse](ctx, a, address, joinTimeout, peerpb.Placement_Identify_FullMethodName,
-		&peerpb.IdentifyRequest{GrpcAddress: a.config.GRPCAddress})
+		&peerpb.IdentifyRequest{JoinAddresses: a.config.JoinAddresses})
 	if err != nil {
 		return nil, err
 	}
 	if len(seed.ClusterId) == 0 {
 		return nil, apierror.New(apierror.Unavailable, "the node belongs to no cluster yet")
 	}
-	responses := a.identifyNodes(ctx, slices.DeleteFunc(a.listOtherSeeds(), func(other string) bool { return other == address }), identifyTimeout)
-	responses[address] = seed
-	votes := countClusterVotes(responses)
-	for clusterID, count := range votes {
-		if clusterID != string(seed.ClusterId) && count >= votes[string(seed.ClusterId)] {
-			return nil, apierror.New(apierror.Unavailable, "the node belongs to cluster %x, but other --join nodes belong to cluster %x", seed.ClusterId, clusterID)
+	clusterID := a.config.ClusterID[:]
+	if !a.hasConfiguredClusterID() {
+		responses := a.identifyNodes(ctx, slices.DeleteFunc(a.listOtherSeeds(), func(other string) bool { return other == address }), identifyTimeout)
+		responses[address] = seed
+		clusterID, err = a.selectCluster(a.listOtherSeeds(), responses)
+		if err != nil {
+			return nil, err
 		}
 	}
-	return callOnce[peerpb.JoinResponse](ctx, a, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
+	if !bytes.Equal(seed.ClusterId, clusterID) {
+		return nil, apierror.New(apierror.Unavailable, "expected a node of cluster %x, actual %x", clusterID, seed.ClusterId)
+	}
+	return callOnce[peerpb.JoinResponse](rpc.WithClusterID(ctx, clusterID), a, address, joinTimeout, peerpb.Placement_Join_FullMethodName, request)
 }
 
 func (a *Agent) listOtherSeeds() []string {
@@ -133,7 +139,7 @@ func (a *Agent) listOtherSeeds() []string {
 
 // identifyNodes asks each address who it is. The result lacks those that did not answer.
 func (a *Agent) identifyNodes(ctx context.Context, addresses []string, timeout time.Duration) map[string]*peerpb.IdentifyResponse {
-	request := &peerpb.IdentifyRequest{GrpcAddress: a.config.GRPCAddress}
+	request := &peerpb.IdentifyRequest{JoinAddresses: a.config.JoinAddresses}
 	if identity := a.identity.Load(); identity != nil {
 		request.NodeId = identity.NodeID
 	}

@@ -146,7 +146,7 @@ func (c *testCluster) checkRestoredNodeLeadsNothing(restored *testNode, image *v
 	for _, node := range c.nodes {
 		node.stop()
 	}
-	restored.fs = image
+	restored.fs, restored.clusterID = image, restored.agent.GetIdentity().ClusterID // Without the ID it would not start at all.
 	restored.start().waitUntilRunning()
 	time.Sleep(10 * time.Second)
 	groups := restored.host.Load().ListGroups()
@@ -198,7 +198,9 @@ func TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode(t *testing
 	runInBubble(t, func(t *testing.T) {
 		c := startSoleReplicaCluster(t, 1)
 		image := c.nodes[0].copyDisk()
-		later := c.addNode().waitUntilRunning()
+		later := c.newNode()
+		later.seeds = []string{c.nodes[0].address}
+		later.start().waitUntilRunning()
 		c.waitUntilSettled()
 		c.nodes[0].seeds = []string{later.address} // Only --join can lead the restored node back to its cluster.
 		require.NoError(t, c.checkRestoredNodeLeadsNothing(c.nodes[0], image))

@@ -21,7 +21,7 @@ func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest
 	if state := s.agent.getState(); state != nil {
 		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
 		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
-		response.IsMemberAddress = findNodeByAddress(state, request.GrpcAddress) != 0
+		response.ListedAddresses = s.agent.selectListedAddresses(request.JoinAddresses)
 	}
 	return response, nil
 }

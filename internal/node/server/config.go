@@ -30,6 +30,8 @@ type Config struct {
 	TLS                              certificate.Files
 	AllowInsecure                    bool
 	AllowedOrigins                   []string
+	// ClusterID, unless zero, is the only cluster that the node may belong to.
+	ClusterID [16]byte
 	// Release is the version of the program.
 	Release string
 	Logger  *slog.Logger

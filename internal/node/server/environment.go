@@ -13,6 +13,8 @@ import (
 type Environment struct {
 	// FS holds the data directory and the marker directory.
 	FS vfs.FS
+	// ExchangePaths atomically swaps two entries of FS. Only the migration of an earlier data directory calls it.
+	ExchangePaths func(first, second string) error
 	// Listen opens a TCP listener on address (host:port). Its connections implement CloseWrite and syscall.Conn.
 	Listen func(address string) (net.Listener, error)
 	Dial   rpc.Dialer
@@ -24,5 +26,5 @@ type Environment struct {
 // newSystemEnvironment returns the environment of the operating system. A nil sourceAddress dials from any local address.
 func newSystemEnvironment(sourceAddress net.IP) *Environment {
 	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
-	return &Environment{FS: vfs.Default, Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID}
+	return &Environment{FS: vfs.Default, ExchangePaths: exchangePaths, Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID}
 }

@@ -38,9 +38,9 @@ import (
 
 // The subdirectories of a data directory.
 const (
-	logDirectory       = "log"
-	shardsDirectory    = "shards"
-	placementDirectory = "placement"
+	logDirectory     = "log"
+	shardsDirectory  = "shards"
+	clusterDirectory = "cluster"
 )
 
 const handoverTimeout = 3 * time.Second
@@ -101,7 +101,9 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("lock %s, which another node may be using: %w", config.DataDirectory, err)
 	}
 	defer lock.Close()
-
+	if err := migrateDataDirectory(config.Environment, config.DataDirectory); err != nil {
+		return fmt.Errorf("migrate %s to format version %d: %w", config.DataDirectory, wire.LatestFormatVersion, err)
+	}
 	return runUntilLogIsIntact(ctx, config)
 }
 
@@ -169,9 +171,9 @@ func (n *node) start(ctx context.Context) (err error) {
 		go n.runCertificateReloads(ctx, n.logger)
 	}
 	n.agent, err = placement.NewAgent(placement.Config{
-		FS: n.fs, Directory: n.getPath(placementDirectory),
+		FS: n.fs, Directory: n.getPath(clusterDirectory),
 		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone, Release: config.Release,
-		JoinAddresses: config.JoinAddresses, DialOptions: n.dialOptions,
+		JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, DialOptions: n.dialOptions,
 		GetLoad: n.getLoad, GetHeldBytes: n.getHeldBytes, OnFatal: n.fail, Logger: n.logger,
 	})
 	if err != nil {

@@ -23,6 +23,8 @@ type lostLogError struct {
 	peerAddresses []string
 	// hadIdentity is true if the shards' files are known to belong to the node's cluster.
 	hadIdentity bool
+	// clusterID is the cluster that the node must rejoin, or zero for any.
+	clusterID [16]byte
 }
 
 func (e *lostLogError) Error() string { return e.cause.Error() }
@@ -35,7 +37,10 @@ func (n *node) newLostLogError(cause error, hadIdentity bool) error {
 	if topology.GetReplicaCount() == 1 && !isInterruptedJoin {
 		return fmt.Errorf("%w, and the cluster has no other replica; restore a backup", cause)
 	}
-	lost := &lostLogError{cause: cause, hadIdentity: hadIdentity}
+	lost := &lostLogError{cause: cause, hadIdentity: hadIdentity, clusterID: n.config.ClusterID}
+	if hadIdentity {
+		lost.clusterID = n.identity.ClusterID
+	}
 	for _, peer := range topology.GetNodes() {
 		if peer.Id != n.identity.NodeID && len(lost.peerAddresses) < maxRejoinAddresses {
 			lost.peerAddresses = append(lost.peerAddresses, peer.GrpcAddress)
@@ -56,7 +61,7 @@ func runUntilLogIsIntact(ctx context.Context, config Config) error {
 			} else if err != nil {
 				return err
 			}
-			config.JoinAddresses, hasRejoined = slices.Concat(config.JoinAddresses, lost.peerAddresses), true
+			config.JoinAddresses, config.ClusterID, hasRejoined = slices.Concat(config.JoinAddresses, lost.peerAddresses), lost.clusterID, true
 		case errors.Is(err, errRunningLogDamaged) && ctx.Err() == nil:
 			config.Logger.Error("restarting to recover the log", "error", err)
 			hasRejoined = false
@@ -107,7 +112,7 @@ func quarantineData(ctx context.Context, config Config, lost *lostLogError) erro
 		return err
 	}
 	// The identity goes last, so a crash leaves a node that finds its log missing and gets here again.
-	for _, name := range []string{logDirectory, shardsDirectory, placementDirectory} {
+	for _, name := range []string{logDirectory, shardsDirectory, clusterDirectory} {
 		if err := filesystem.Rename(filepath.Join(config.DataDirectory, name), filepath.Join(destination, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

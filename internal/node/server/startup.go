@@ -81,7 +81,7 @@ func (g *startupGates) awaitAdmission(ctx context.Context, method string) error 
 	if method == rootdiffv1.Replica_Exchange_FullMethodName {
 		gate = g.recovered
 	}
-	if hasEnded(gate) {
+	if hasEnded(gate) || method == rootdiffv1.Discovery_IdentifyCluster_FullMethodName {
 		return nil
 	}
 	for _, prefix := range []string{"/grpc.", "/" + rootdiffv1.Admin_ServiceDesc.ServiceName + "/", "/" + peerpb.Placement_ServiceDesc.ServiceName + "/"} {

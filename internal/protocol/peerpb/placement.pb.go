@@ -1556,8 +1556,8 @@ type IdentifyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The caller's node ID, if it has one.
 	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The caller's advertised address.
-	GrpcAddress   string `protobuf:"bytes,2,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
+	// The caller's --join list.
+	JoinAddresses []string `protobuf:"bytes,3,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1599,11 +1599,11 @@ func (x *IdentifyRequest) GetNodeId() uint32 {
 	return 0
 }
 
-func (x *IdentifyRequest) GetGrpcAddress() string {
+func (x *IdentifyRequest) GetJoinAddresses() []string {
 	if x != nil {
-		return x.GrpcAddress
+		return x.JoinAddresses
 	}
-	return ""
+	return nil
 }
 
 type IdentifyResponse struct {
@@ -1617,8 +1617,8 @@ type IdentifyResponse struct {
 	IsFounding bool `protobuf:"varint,4,opt,name=is_founding,json=isFounding,proto3" json:"is_founding,omitempty"`
 	// The address that is registered for the node ID in the request.
 	RegisteredAddress string `protobuf:"bytes,5,opt,name=registered_address,json=registeredAddress,proto3" json:"registered_address,omitempty"`
-	// True if the address in the request is that of a member.
-	IsMemberAddress bool `protobuf:"varint,6,opt,name=is_member_address,json=isMemberAddress,proto3" json:"is_member_address,omitempty"`
+	// Those of the request's join_addresses that are members' addresses, or in this node's own --join list.
+	ListedAddresses []string `protobuf:"bytes,7,rep,name=listed_addresses,json=listedAddresses,proto3" json:"listed_addresses,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1688,11 +1688,11 @@ func (x *IdentifyResponse) GetRegisteredAddress() string {
 	return ""
 }
 
-func (x *IdentifyResponse) GetIsMemberAddress() bool {
+func (x *IdentifyResponse) GetListedAddresses() []string {
 	if x != nil {
-		return x.IsMemberAddress
+		return x.ListedAddresses
 	}
-	return false
+	return nil
 }
 
 type JoinRequest struct {
@@ -2970,10 +2970,10 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12&\n" +
 	"\x0fprobed_node_ids\x18\x03 \x03(\rR\rprobedNodeIds\x12*\n" +
-	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"M\n" +
+	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"W\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
-	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\"\xe5\x01\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
+	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\xea\x01\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2982,8 +2982,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessId\x12\x1f\n" +
 	"\vis_founding\x18\x04 \x01(\bR\n" +
 	"isFounding\x12-\n" +
-	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12*\n" +
-	"\x11is_member_address\x18\x06 \x01(\bR\x0fisMemberAddress\"r\n" +
+	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12)\n" +
+	"\x10listed_addresses\x18\a \x03(\tR\x0flistedAddressesJ\x04\b\x06\x10\a\"r\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +

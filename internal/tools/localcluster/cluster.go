@@ -226,11 +226,11 @@ func (c *Cluster) selectSeeds() []*member {
 }
 
 // buildArgv needs c.mutex.
-func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
+func (c *Cluster) buildArgv(index, seedCount int) []string {
 	node := c.members[index]
 	argv := []string{c.config.Binary, "serve", "--data-dir", node.DataDirectory, "--listen", node.ListenAddress, "--http-listen", node.HTTPAddress}
-	for _, seed := range c.selectSeeds() {
-		if hasSeeds && seed != node {
+	for position, seed := range c.selectSeeds() {
+		if position < seedCount && seed != node {
 			argv = append(argv, "--join", seed.GRPCAddress)
 		}
 	}
@@ -246,14 +246,14 @@ func (c *Cluster) buildArgv(index int, hasSeeds bool) []string {
 	return slices.Concat(argv, c.formatTLSFlags(certificateHost), c.config.ExtraArguments)
 }
 
-func (c *Cluster) startNode(index int) error { return c.startProcess(index, true) }
+func (c *Cluster) startNode(index int) error { return c.startProcess(index, joinAddressCount) }
 
-// startProcess runs the node's Argv, without its --join flags unless hasSeeds.
-func (c *Cluster) startProcess(index int, hasSeeds bool) error {
+// startProcess runs the node's Argv, with only the first seedCount seeds.
+func (c *Cluster) startProcess(index, seedCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := c.members[index]
-	node.Argv = c.buildArgv(index, true)
+	node.Argv = c.buildArgv(index, joinAddressCount)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores and half of the memory.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
 	isOversubscribed := len(c.members) > 8*runtime.NumCPU()
@@ -270,7 +270,7 @@ func (c *Cluster) startProcess(index int, hasSeeds bool) error {
 		}
 		return nil
 	}
-	started, err := launchProcess(c.buildArgv(index, hasSeeds), environment, node.LogPath, prepareThread, func(cause error) { c.recordExit(index, cause) })
+	started, err := launchProcess(c.buildArgv(index, seedCount), environment, node.LogPath, prepareThread, func(cause error) { c.recordExit(index, cause) })
 	if err != nil {
 		return fmt.Errorf("starting the node at %s: %w", node.GRPCAddress, err)
 	}

@@ -34,7 +34,7 @@ type Process struct {
 // GetEnvironment returns the environment for a node or a client of a local cluster: that of this process,
 // without the addresses and credentials of another cluster.
 func GetEnvironment() []string {
-	foreign := regexp.MustCompile(`^ROOTDIFF_(ENDPOINTS|JOIN|ADVERTISE|DIAL_FROM|ZONE|CACERT|CERT|KEY|TOKEN|TOKEN_FILE)=`)
+	foreign := regexp.MustCompile(`^ROOTDIFF_(ENDPOINTS|CLUSTER_ID|JOIN|ADVERTISE|DIAL_FROM|ZONE|CACERT|CERT|KEY|TOKEN|TOKEN_FILE)=`)
 	return slices.DeleteFunc(os.Environ(), foreign.MatchString)
 }
 

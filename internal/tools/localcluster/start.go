@@ -27,7 +27,7 @@ func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 	if !c.layout.Initialized {
 		// A founder waits for each node in its --join list, so one that starts alone gets none.
 		if firstOrderedIndex == 0 {
-			if err := c.startProcess(0, false); err != nil {
+			if err := c.startProcess(0, 0); err != nil {
 				return err
 			}
 		}
@@ -38,7 +38,8 @@ func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 			if err := c.waitForIdentity(ctx, nodes[index-1]); err != nil {
 				return err
 			}
-			if err := c.startNode(index); err != nil {
+			// A node joins only if most of its --join list leads to the cluster, and its successors have not started.
+			if err := c.startProcess(index, index); err != nil {
 				return err
 			}
 		}
