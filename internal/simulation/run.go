@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"flag"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/cryptotest"
@@ -112,9 +112,6 @@ func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) st
 	command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run", pattern, "-test.gocoverdir", *coverDirectoryFlag, "-test.cpuprofile", *profileFlag)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "TZ=UTC", fmt.Sprintf("%s=%d", seedVariable, seed), directoryVariable+"="+directory,
 		"ROOTDIFF_FAILPOINTS="+strings.Join(slices.Concat(failpoints, []string{failpoint.SmallLimits}), ","))
-	// The run ends when this pipe closes, so it does not outlive a test binary that timed out.
-	_, err = command.StdinPipe()
-	require.NoError(t, err)
 	output, runErr := command.CombinedOutput()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "output.txt"), output, 0o640))
 	const maxLoggedBytes = 12 << 10
@@ -144,13 +141,9 @@ func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 	cryptotest.SetGlobalRandom(t, GetSeed())
 	lockYieldIntervals := []uint64{0, 8, 64}
 	process.SeedScheduler(GetSeed(), lockYieldIntervals[GetSeed()%uint64(len(lockYieldIntervals))])
-	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin)
-		os.Exit(1)
-	}()
-	hasEnded := make(chan struct{})
-	defer close(hasEnded)
-	go detectLivelock(hasEnded)
+	var hasEnded atomic.Bool
+	defer hasEnded.Store(true)
+	go superviseRun(os.Getppid(), &hasEnded)
 	defer func() {
 		// The goroutines of killed processes stay blocked.
 		if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
@@ -178,14 +171,14 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano())
 }
 
-func detectLivelock(hasEnded <-chan struct{}) {
+// superviseRun ends a run that has a livelock, or whose parent has exited. It is the only goroutine that runs outside the bubble,
+// and must lock no mutex: virtual time would advance while a goroutine of the bubble waits for that.
+func superviseRun(parentID int, hasEnded *atomic.Bool) {
 	var instant int64
 	var instantStart time.Duration
-	for {
-		select {
-		case <-hasEnded:
-			return
-		case <-time.After(time.Second):
+	for ; !hasEnded.Load(); time.Sleep(time.Second) {
+		if os.Getppid() != parentID {
+			os.Exit(1)
 		}
 		if now := process.GetProgress().UnixNanoseconds; now != instant {
 			instant, instantStart = now, getCPUTime()

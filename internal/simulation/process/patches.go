@@ -65,7 +65,13 @@ var RuntimePatches = []overlay.Patch{
 	replaceText("runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
 	replaceText("runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"),
 	replaceText("runtime/time.go", "t.rand = cheaprand()", "t.rand = rand32()"),
+	replaceText("runtime/time.go", "if gp.preemptStop {", "if gp.preemptStop && gp.bubble == nil {"),
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	insertAfter("runtime/mgc.go", "func GC() {", "if getg().bubble != nil { return }"),
 	replaceText("runtime/mgc.go", "if poolcleanup != nil {", "if false {"),
+	insertAfter("crypto/tls/cache.go", "func (wcc *weakCertCache) newCert(der []byte) (*x509.Certificate, error) {", "if wcc != nil { return x509.ParseCertificate(der) }"),
+
+	// A cleanup would run outside the bubble, where virtual time does not wait for the mutexes that it holds.
+	insertAfter("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "if getg().bubble != nil { return Cleanup{} }"),
+	insertAfter("runtime/mfinal.go", "func SetFinalizer(obj any, finalizer any) {", "if getg().bubble != nil { return }"),
 }
