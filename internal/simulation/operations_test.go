@@ -168,7 +168,7 @@ func (w *bulkWorkload) runCommand(command *bulkCommand) (changedCount int64) {
 		result.Store(&count)
 	})
 	defer sender.Kill()
-	killAt := time.Now().Add([]time.Duration{rand.N(80 * time.Millisecond), time.Hour, time.Hour}[rand.IntN(3)])
+	killAt := time.Now().Add([]time.Duration{rand.N(rand.N(80*time.Millisecond) + 1), time.Hour, time.Hour}[rand.IntN(3)])
 	for ; result.Load() == nil; time.Sleep(time.Millisecond) {
 		if time.Now().After(killAt) {
 			w.killCount++
@@ -251,7 +251,7 @@ func (w *bulkWorkload) runRound() {
 }
 
 // TestBulkWritesEqualModel runs imports, prefix deletions, undos and continuations during faults. Outside writers change the same keys,
-// also back to their former values, and a third of the commands are killed.
+// also back to their former values, and some commands are killed.
 func TestBulkWritesEqualModel(t *testing.T) {
 	RunTest(t, Options{SeedCount: 2}, func(t *testing.T) {
 		cluster := StartCluster(t, Config{ShardCount: bulkShardCount, Retention: time.Hour})
@@ -270,7 +270,8 @@ func TestBulkWritesEqualModel(t *testing.T) {
 				w.runRound()
 			}
 		})
-		cluster.InjectFaults(time.Minute, "kill", "pause", "partition", "power_loss", "cluster_power_loss", "empty_disk", "clock_jump", "drain_node")
+		cluster.InjectFaults(time.Minute, "kill", "pause", "partition", "power_loss", "cluster_power_loss", "empty_disk", "old_disk",
+			"damaged_segment", "client_partition", "delay", "packet_loss", "slow_sync", "drain_node", "replace_node")
 		isStopped.Store(true)
 		workload.Wait()
 		t.Logf("%d commands, %d kills, %d reverted keys", len(w.commands), w.killCount, w.revertedCount)
