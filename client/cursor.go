@@ -26,6 +26,9 @@ func (id ClusterID) String() string { return hex.EncodeToString(id[:]) }
 // ParseClusterID is the inverse of ClusterID.String.
 func ParseClusterID(text string) (ClusterID, error) { return rpc.ParseClusterID(text) }
 
+// SlotID identifies one store of cursors of a named consumer or a group, which a hold covers. The zero value means none.
+type SlotID = wire.SlotID
+
 // CursorInfo is the content of a Cursor.
 type CursorInfo struct {
 	ClusterID ClusterID
@@ -45,12 +48,15 @@ type CursorInfo struct {
 	InSnapshot bool
 	// InReconciliation is true, like InSnapshot, in the middle of a reconciliation. No diff continues from there.
 	InReconciliation bool
+	// Slot is that of the consumer that got the cursor.
+	Slot SlotID
 }
 
 // A cursor is cursorPrefix and the base64url form of: flags, cluster ID, shard, root, prefix count,
-// prefixes, [target root, last key], CRC-32C. The prefix is not hexadecimal, unlike a bare root.
+// prefixes, [target root, last key], CRC-32C. With slotCursorPrefix, the slot precedes the CRC. Neither prefix is hexadecimal, unlike a bare root.
 const (
 	cursorPrefix               = "r1-"
+	slotCursorPrefix           = "r2-"
 	cursorFlagMidDiff          = 1
 	cursorFlagInSnapshot       = 2
 	cursorFlagInReconciliation = 4
@@ -87,7 +93,7 @@ func (info *CursorInfo) GetSourceCursor() Cursor {
 		return ""
 	}
 	return (&CursorInfo{ClusterID: info.ClusterID, Shard: info.Shard, Position: info.Position, Root: info.Root, Prefixes: info.Prefixes,
-		ArePrefixesHashed: info.ArePrefixesHashed}).encode()
+		ArePrefixesHashed: info.ArePrefixesHashed, Slot: info.Slot}).encode()
 }
 
 // GetCursor is the inverse of ParseCursor.
@@ -118,7 +124,7 @@ func (info *CursorInfo) encode() Cursor {
 	if info.ArePrefixesHashed && len(info.Prefixes) > 0 {
 		flags |= cursorFlagHashedPrefixes
 	}
-	data := append(append(make([]byte, 0, 96), flags), info.ClusterID[:]...)
+	data := append(append(make([]byte, 0, 128), flags), info.ClusterID[:]...)
 	data = appendRoot(binary.AppendUvarint(data, uint64(info.Shard)), info.Position, &info.Root)
 	data = binary.AppendUvarint(data, uint64(len(info.Prefixes)))
 	for _, prefix := range info.Prefixes {
@@ -127,8 +133,12 @@ func (info *CursorInfo) encode() Cursor {
 	if info.isMidDiff() {
 		data = wire.AppendBytes(appendRoot(data, info.TargetPosition, &info.TargetRoot), info.LastKey)
 	}
+	prefix := cursorPrefix
+	if info.Slot != (SlotID{}) {
+		prefix, data = slotCursorPrefix, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, info.Slot.NameHash), info.Slot.Number)
+	}
 	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	return Cursor(cursorEncoding.AppendEncode(append(make([]byte, 0, 256), cursorPrefix...), data))
+	return Cursor(cursorEncoding.AppendEncode(append(make([]byte, 0, 256), prefix...), data))
 }
 
 // ParseCursor decodes cursor. It fails with ErrInvalidArgument if cursor is damaged, has an unknown
@@ -137,11 +147,11 @@ func ParseCursor(cursor Cursor) (CursorInfo, error) {
 	refuse := func(reason string) (CursorInfo, error) {
 		return CursorInfo{}, apierror.New(apierror.InvalidArgument, "cursor %.40q %s", cursor, reason)
 	}
-	text, hasPrefix := strings.CutPrefix(string(cursor), cursorPrefix)
-	if !hasPrefix {
-		return refuse("has an unknown format: expected the prefix " + cursorPrefix)
+	hasSlot := strings.HasPrefix(string(cursor), slotCursorPrefix)
+	if !hasSlot && !strings.HasPrefix(string(cursor), cursorPrefix) {
+		return refuse("has an unknown format: expected the prefix " + cursorPrefix + " or " + slotCursorPrefix)
 	}
-	data, err := cursorEncoding.DecodeString(text)
+	data, err := cursorEncoding.DecodeString(string(cursor[len(cursorPrefix):]))
 	size := len(data) - crc32.Size
 	if err != nil || size < 0 || crc32.Checksum(data[:size], checksumTable) != binary.LittleEndian.Uint32(data[size:]) {
 		return refuse("is truncated or damaged: its checksum does not match")
@@ -160,6 +170,11 @@ func ParseCursor(cursor Cursor) (CursorInfo, error) {
 		info.TargetPosition, info.TargetRoot = readRoot(&decoder)
 		info.LastKey, info.InSnapshot = slices.Clip(decoder.ReadBytes()), flags&cursorFlagInSnapshot != 0
 		info.InReconciliation = flags&cursorFlagInReconciliation != 0
+	}
+	if hasSlot {
+		var slot [16]byte
+		copy(slot[:], decoder.ReadFixed(uint64(len(slot))))
+		info.Slot = SlotID{NameHash: binary.BigEndian.Uint64(slot[:]), Number: binary.BigEndian.Uint64(slot[8:])}
 	}
 	// Encoding again rejects truncation, trailing bytes, unknown flags and values out of range.
 	if info.encode() != cursor {

@@ -15,6 +15,7 @@ var sampleCursors = []CursorInfo{
 	{},
 	{ClusterID: ClusterID{1}, Shard: 511, Position: Position{Epoch: 3, Generation: 1 << 40}, Root: tree.Hash{2}, Prefixes: [][]byte{{'a'}, {0xff, 0}}},
 	{Shard: 7, LastKey: []byte("key"), TargetPosition: Position{Epoch: 1, Generation: 9}, TargetRoot: tree.Hash{3}, InSnapshot: true},
+	{Shard: 7, Position: Position{Epoch: 1, Generation: 9}, Slot: SlotID{NameHash: 1 << 63, Number: 2}},
 }
 
 func TestCursorRoundTripAndDamage(t *testing.T) {
@@ -38,6 +39,7 @@ func TestCursorRoundTripAndDamage(t *testing.T) {
 // Consumers store cursors, so the encoding must not change.
 func TestCursorFormatIsStable(t *testing.T) {
 	require.EqualValues(t, "r1-AwAAAAAAAAAAAAAAAAAAAAAHAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAABCQMAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA2tleVDs8lk", sampleCursors[2].encode())
+	require.EqualValues(t, "r2-AAAAAAAAAAAAAAAAAAAAAAAHAQkAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACAAAAAAAAAAAAAAAAAAAAC2PHM1g", sampleCursors[3].encode())
 }
 
 // FuzzParseCursor also parses its input under a valid checksum, to reach the decoder behind it.
@@ -51,7 +53,8 @@ func FuzzParseCursor(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		checksummed := binary.LittleEndian.AppendUint32(data[:len(data):len(data)], crc32.Checksum(data, checksumTable))
-		for _, cursor := range []Cursor{Cursor(data), Cursor(cursorPrefix + cursorEncoding.EncodeToString(checksummed))} {
+		text := cursorEncoding.EncodeToString(checksummed)
+		for _, cursor := range []Cursor{Cursor(data), Cursor(cursorPrefix + text), Cursor(slotCursorPrefix + text)} {
 			if info, err := ParseCursor(cursor); err != nil {
 				require.ErrorIs(t, err, ErrInvalidArgument)
 			} else {

@@ -49,6 +49,8 @@ type diffReader struct {
 	cluster   *cluster
 	selection *diffSelection
 	shard     uint32
+	// slot is in each request, and so in each cursor. The shard serves a held consumer only under an open slot.
+	slot SlotID
 
 	fromKind, toKind rootKind
 	from, to         wire.Root
@@ -121,9 +123,16 @@ func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 
 func (r *diffReader) isMidDiff() bool { return len(r.lastKey) > 0 }
 
+// newCursorInfo returns a cursor of r without a root.
+func (r *diffReader) newCursorInfo() CursorInfo {
+	info := r.cluster.newCursorInfo(r.shard, r.selection)
+	info.Slot = r.slot
+	return info
+}
+
 // getCursor requires that a page has been read.
 func (r *diffReader) getCursor() Cursor {
-	info := r.cluster.newCursorInfo(r.shard, r.selection)
+	info := r.newCursorInfo()
 	info.Position, info.Root, info.LastKey = r.from.Position, r.from.Hash, r.lastKey
 	info.TargetPosition, info.TargetRoot, info.InSnapshot = r.to.Position, r.to.Hash, r.fromKind == rootUnset
 	return info.encode()
@@ -150,7 +159,8 @@ func (r *diffReader) newPageRequest(call *readCall, keys KeyRange, maxBytes, max
 	request := &rootdiffv1.PageRead{Id: call.id, Shard: r.shard, FromIsBare: r.fromKind == rootBare, ToIsBare: r.toKind == rootBare,
 		AfterKey: keys.AfterKey, EndKey: keys.EndKey, RangeBounds: r.selection.getRangeBounds(keys), HashRatio: r.selection.hashRatio,
 		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
-		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true, IncludesRevertedKeys: r.includesRevertedKeys}
+		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true, IncludesRevertedKeys: r.includesRevertedKeys,
+		SlotNameHash: r.slot.NameHash, SlotNumber: r.slot.Number}
 	if maxChanges == 0 {
 		request.SplitBytes = wire.RangeBytes / pageDivisor
 	}
@@ -242,6 +252,7 @@ func (r *diffReader) parseTarget(cursor Cursor) (rootKind, wire.Root, error) {
 // Diff calls handler with each page of one shard's net changes between two roots, and returns nil after
 // the page with Done. It fails with ErrResnapshotRequired if a root is expired, unknown or foreign.
 // Pages are fetched ahead of handler, those of a long diff from all replicas in parallel.
+// If From is the cursor of a held consumer whose name the credential may use, the hold also covers the cursors of the pages.
 func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err != nil {
@@ -258,6 +269,8 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	if _, err := reader.seek(options.From); err != nil {
 		return err
 	}
+	source, _ := ParseCursor(options.From) // Any other source has no slot.
+	reader.slot = source.Slot
 	toKind, to, err := reader.parseTarget(options.To)
 	if err != nil {
 		return err
@@ -278,7 +291,8 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	}
 	var page Page
 	for call := startPage(); !page.Done; {
-		result, err := c.waitForPage(ctx, call)
+		var result *rootdiffv1.PageReadResult
+		call, result, err = reader.waitForSlotPage(ctx, call, startPage)
 		if err != nil {
 			return err
 		}

@@ -82,7 +82,7 @@ func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, s
 }
 
 func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handler func(context.Context, *Batch) error) *follower {
-	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx)}
+	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx), reportDue: make(chan struct{}, 1)}
 }
 
 // FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,
@@ -142,6 +142,7 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 			return err
 		}
 	}
+	f.completeSlots(selection)
 	f.subscription = f.cluster.hub.subscribe(shards, f.options.OnHeartbeat != nil, f.cancel)
 	defer f.subscription.close()
 	f.restoreLags()

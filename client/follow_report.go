@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -14,39 +17,51 @@ import (
 )
 
 const (
-	consumerReportInterval = 5 * time.Second
-	reportAttemptTimeout   = time.Second
+	// secondReportDelay follows the first report of a run, which precedes the pages that date its cursors.
+	secondReportDelay = wire.ConsumerReportInterval / 5
+	// minReportGap bounds the rate of the reports that a closed or replaced slot calls for.
+	minReportGap = wire.ConsumerReportInterval / 20
 	// finalReportTimeout allows for one node that does not answer.
-	finalReportTimeout = 2 * reportAttemptTimeout
-	// unknownPositionReporterID differs from 0, with which earlier clients report their generations.
-	unknownPositionReporterID = 1
+	finalReportTimeout = 2 * wire.SlotRequestTimeout
 )
 
-// runReporter reports the consumer's lag, also while its handlers are blocked. A hold covers the cursors that follow a
-// report, so after Follow has ended, the last one is repeated until it has arrived or, under a hold, until it is committed.
+// reporter is the state of runReporter.
+type reporter struct {
+	*follower
+	prefixes        [][]byte
+	runID, sequence uint64
+	// currentAt holds, like shards, the last report at which the copy was known to be current, or 0.
+	currentAt []time.Duration
+	// address is the node that got the last report, or empty.
+	address string
+}
+
+// runReporter reports the consumer's slots and lag, also while its handlers are blocked. No read waits for a report, unless
+// the name has a hold and the slot is not open.
 func (f *follower) runReporter(selection *diffSelection) {
-	// currentAt holds, like f.shards, the last report at which the copy was known to be current, or 0.
-	currentAt := make([]time.Duration, len(f.shards))
-	// A report without generations is held from the start, so the streams of a proxy can share an ID.
-	reporterID := uint64(unknownPositionReporterID)
-	if f.isPositionKnown() {
-		reporterID = rand.Uint64()
-	}
-	// The first report reopens a hold before the cursors move on, and the second has their age.
-	for isFirst, delay := true, wait.AddJitter(time.Second); ; isFirst, delay = false, consumerReportInterval {
-		report := f.buildReport(currentAt)
-		report.Prefixes, report.ReporterId, report.IsFirst = selection.prefixes, reporterID, isFirst
+	r := &reporter{follower: f, prefixes: selection.prefixes, runID: rand.Uint64(), currentAt: make([]time.Duration, len(f.shards))}
+	var errorReportedAt time.Time
+	for delay, isAwaited := wait.AddJitter(secondReportDelay), false; f.ctx.Err() == nil; delay = wire.ConsumerReportInterval {
 		startedAt := time.Now()
-		address, isHeld, err := f.cluster.sendReport(f.ctx, "", report, consumerReportInterval)
-		if !wait.Sleep(f.ctx, delay-time.Since(startedAt)) || f.ctx.Err() != nil {
-			if err != nil || isHeld {
-				report.NeedsCommit = true
-				// The node at address may still have the report in its queue. Follow returns the cause of its end.
-				_, _, _ = f.cluster.sendReport(context.WithoutCancel(f.ctx), address, report, finalReportTimeout)
-			}
-			return
+		err := r.sendReport(f.ctx, wire.ConsumerReportInterval)
+		if err != nil && isAwaited && f.ctx.Err() == nil && time.Since(errorReportedAt) >= wire.ConsumerReportInterval {
+			errorReportedAt = time.Now()
+			f.mutex.Lock()
+			f.errors = append(f.errors, fmt.Errorf("report the slot of consumer %q, which a hold waits for: %w", f.options.ConsumerName, err))
+			wait.Notify(f.subscription.wake)
+			f.mutex.Unlock()
+		}
+		wait.Sleep(f.ctx, minReportGap-time.Since(startedAt))
+		select {
+		case <-f.reportDue:
+			isAwaited = true
+		case <-time.After(delay - time.Since(startedAt)):
+			isAwaited = false
+		case <-f.ctx.Done():
 		}
 	}
+	// Its loss only leaves the range wider, and the consumer online for a while. Follow returns the cause of its end.
+	_ = r.sendReport(context.WithoutCancel(f.ctx), finalReportTimeout)
 }
 
 // isPositionKnown reports whether the consumer has stored the cursor of each batch whose handler has returned.
@@ -54,35 +69,74 @@ func (f *follower) isPositionKnown() bool {
 	return !f.options.DeferConfirmation && !rpc.IsPositionUnknown(f.ctx)
 }
 
-// sendReport tries one node after another, starting with firstAddress unless that is empty, until one accepts or refuses report.
-func (c *cluster) sendReport(ctx context.Context, firstAddress string, report *rootdiffv1.ConsumerReport, timeout time.Duration) (lastAddress string, isHeld bool, err error) {
+// sendReport returns nil if the metadata leader has recorded the report.
+func (r *reporter) sendReport(ctx context.Context, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	err = c.retryGroupCall(ctx, func(address *string) *Error {
-		connected := c.sampleAddresses()
-		switch {
-		case *address == "" && firstAddress != "":
-			*address = firstAddress
-		case *address == "" && len(connected) > 0:
-			*address = connected[0]
-		default:
-			*address = c.routing.Load().drawGroupAddress(*address)
+	report, slots := r.buildReport()
+	response, err := callSlots(ctx, r.cluster, &r.address, rootdiffv1.ReplicaClient.ReportConsumer, report)
+	if err != nil {
+		return err
+	}
+	if response.Problem != "" {
+		r.address = r.cluster.routing.Load().drawGroupAddress(r.address) // The node may be cut off from the leader.
+		return apierror.New(apierror.Unavailable, "%s", response.Problem)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var fenced []*followedShard
+	for index, shardID := range r.shardIDs {
+		if shard := &r.shards[index]; shard.slot == slots[index] {
+			shard.needsClaim = false
+			if containsShard(response.FencedShards, shardID) {
+				fenced = append(fenced, shard)
+			}
 		}
-		lastAddress = *address
+	}
+	if len(fenced) > 0 && !report.IsFinal {
+		r.replaceFencedSlots(fenced)
+	}
+	return nil
+}
+
+// callSlots tries one node after another, starting at *address unless that is empty, until one accepts or refuses request.
+// method is a method expression of rootdiffv1.ReplicaClient.
+func callSlots[Request, Response any](ctx context.Context, c *cluster, address *string,
+	method func(rootdiffv1.ReplicaClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request) (response *Response, err error) {
+	if *address == "" {
+		*address = c.selectSlotAddress()
+	}
+	err = c.retryGroupCall(ctx, func(*string) *Error {
 		connection, err := c.client.getConnection(*address)
 		if err != nil {
 			return apierror.Convert(err)
 		}
-		callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), reportAttemptTimeout)
+		callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), wire.SlotRequestTimeout)
 		defer cancel()
-		response, err := rootdiffv1.NewReplicaClient(connection).ReportConsumer(callContext, report)
-		if err != nil {
-			return apierror.Convert(err)
+		response, err = method(rootdiffv1.NewReplicaClient(connection), callContext, request)
+		if err == nil {
+			return nil
 		}
-		isHeld = response.IsHeld
-		return nil
+		if ctx.Err() == nil {
+			*address = c.routing.Load().drawGroupAddress(*address)
+		}
+		return apierror.Convert(err)
 	})
-	return lastAddress, isHeld, err
+	return response, err
+}
+
+// selectSlotAddress returns a relay, so that few nodes need a connection to the metadata leader, and if possible one that
+// the client already uses.
+func (c *cluster) selectSlotAddress() string {
+	routing := c.routing.Load()
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, node := range c.nodes {
+		if slices.Contains(routing.relayIDs, node.id) && !node.isDown() {
+			return node.address
+		}
+	}
+	return routing.drawGroupAddress("")
 }
 
 // describeInstance names the selected shards. shards is sorted.
@@ -98,39 +152,65 @@ func (o *FollowOptions) describeInstance(shards []uint32) string {
 	return wire.AbbreviateLabel(fmt.Sprint("shards ", shards))
 }
 
-// buildReport counts a shard as current only if the handler has applied its newest root and its doorbells
-// arrive. It updates currentAt.
-func (f *follower) buildReport(currentAt []time.Duration) *rootdiffv1.ConsumerReport {
-	report := &rootdiffv1.ConsumerReport{
-		Name: f.options.ConsumerName, Instance: f.options.describeInstance(f.shardIDs), ShardCount: uint32(len(f.shards)), IsLagUnknown: f.options.DeferConfirmation,
+// buildReport returns the next report, and the slot that it gives each shard.
+func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []SlotID) {
+	r.sequence++
+	report = &rootdiffv1.ConsumerReport{
+		Name: r.options.ConsumerName, Instance: r.options.describeInstance(r.shardIDs), Prefixes: r.prefixes, ReporterId: r.runID, Sequence: r.sequence,
+		ShardCount: uint32(len(r.shards)), Shards: r.shardIDs, IsLagUnknown: r.options.DeferConfirmation,
+		IsFinal: r.ctx.Err() != nil, IsTransient: r.options.LoadCursors == nil || !r.isPositionKnown(),
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	confirmed := f.cluster.hub.copyConfirmedShards()
-	f.collectDoorbells()
-	wait.Notify(f.subscription.wake)
-	now, isPositionKnown := getMonotonicTime(), f.isPositionKnown()
-	for index, shardID := range f.shardIDs {
-		shard, since := &f.shards[index], now
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	select {
+	case <-r.reportDue:
+	default:
+	}
+	r.addLag(report)
+	for index, shardID := range r.shardIDs {
+		shard := &r.shards[index]
+		generation := shard.openingGeneration
+		if r.isPositionKnown() || shard.cursor == "" {
+			generation = getOldestGeneration(shard.cursor) // From generation 0 a hold keeps everything.
+		}
+		slotIndex := slices.Index(report.SlotNumbers, shard.slot.Number)
+		if slotIndex < 0 {
+			slotIndex, report.SlotNumbers = len(report.SlotNumbers), append(report.SlotNumbers, shard.slot.Number)
+		}
+		slots, report.SlotIndexes, report.Generations = append(slots, shard.slot), append(report.SlotIndexes, uint32(slotIndex)), append(report.Generations, generation)
+		if shard.needsClaim {
+			report.ClaimedShards = append(report.ClaimedShards, shardID)
+		}
+	}
+	if len(report.SlotNumbers) <= 1 {
+		report.SlotIndexes = nil
+	}
+	return report, slots
+}
+
+// addLag counts a shard as current only if the handler has applied its newest root and its doorbells arrive. It requires the mutex.
+func (r *reporter) addLag(report *rootdiffv1.ConsumerReport) {
+	confirmed := r.cluster.hub.copyConfirmedShards()
+	r.collectDoorbells()
+	wait.Notify(r.subscription.wake)
+	now := getMonotonicTime()
+	for index, shardID := range r.shardIDs {
+		shard, since := &r.shards[index], now
 		if shard.isBehind {
 			since = shard.behindSince
+			report.IsAgeUnknown = report.IsAgeUnknown || shard.cursor != "" && !shard.hasKnownAge
 		}
 		switch {
 		case confirmed.hasShard(shardID) && !shard.needsCurrentRoot:
-			currentAt[index] = since
-		case currentAt[index] != 0:
-			since = min(since, currentAt[index])
+			r.currentAt[index] = since
+		case r.currentAt[index] != 0:
+			since = min(since, r.currentAt[index])
 		case shard.cursor != "" || !shard.isBehind:
 			report.IsLagUnknown = true // No answer has given the age of the cursor, or no doorbell has arrived.
-		}
-		if isPositionKnown {
-			// From generation 0 a hold keeps everything.
-			report.Shards, report.Generations = append(report.Shards, shardID), append(report.Generations, getOldestGeneration(shard.cursor))
 		}
 		if shard.isBehind || !confirmed.hasShard(shardID) {
 			report.BehindShardCount++
 			report.LagMs = max(report.LagMs, uint64((now - since).Milliseconds()))
 		}
 	}
-	return report
 }

@@ -1,12 +1,16 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -21,18 +25,38 @@ func TestShortFollowRepeatsItsFailedReport(t *testing.T) {
 	fake.runLocked(func() { assert.NotEmpty(t, fake.reports) })
 }
 
-func TestReportsWithoutAPositionShareAnIDThatEarlierClientsDoNotUse(t *testing.T) {
+func TestUnknownPositionIsReportedAsTheCursorThatOpenedTheStream(t *testing.T) {
 	t.Parallel()
 	fake := startFakeCluster(t, 1)
 	client := fake.newClient(t, Config{})
-	for range 2 {
-		require.NoError(t, client.Follow(rpc.WithUnknownPosition(t.Context()), FollowOptions{ConsumerName: "job"}, func(context.Context, *Batch) error { return StopFollow(nil) }))
+	// followWrites returns the first and the last cursor of a run, and its final report.
+	followWrites := func(ctx context.Context, from Cursor) (first, last Cursor, report *rootdiffv1.ConsumerReport) {
+		options := FollowOptions{ConsumerName: "job", LoadCursors: func(context.Context) (map[uint32]Cursor, error) { return map[uint32]Cursor{0: from}, nil }}
+		_, err := client.Put(t.Context(), []byte("key"), []byte(rand.Text()))
+		require.NoError(t, err)
+		batchCount := 0
+		require.NoError(t, client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+			if batchCount++; batchCount == 4 {
+				return StopFollow(nil)
+			}
+			first, last = cmp.Or(first, batch.Cursor), batch.Cursor
+			_, err := client.Put(t.Context(), []byte("key"), []byte(rand.Text()))
+			return err
+		}))
+		fake.runLocked(func() {
+			report = fake.reports[slices.IndexFunc(fake.reports, (*rootdiffv1.ConsumerReport).GetIsFinal)]
+			fake.reports = nil
+		})
+		return first, last, report
 	}
-	fake.runLocked(func() {
-		assert.GreaterOrEqual(t, len(fake.reports), 2)
-		for _, report := range fake.reports {
-			assert.NotZero(t, report.ReporterId)
-			assert.Equal(t, fake.reports[0].ReporterId, report.ReporterId)
-		}
-	})
+	first, last, report := followWrites(rpc.WithUnknownPosition(t.Context()), "")
+	assert.Equal(t, []uint64{getOldestGeneration(first)}, report.Generations)
+	assert.True(t, report.IsTransient)
+	_, _, resumedReport := followWrites(rpc.WithUnknownPosition(t.Context()), last)
+	assert.Equal(t, []uint64{getOldestGeneration(last)}, resumedReport.Generations)
+	assert.Equal(t, report.SlotNumbers, resumedReport.SlotNumbers)
+	_, last, report = followWrites(t.Context(), "")
+	assert.Equal(t, []uint64{getOldestGeneration(last)}, report.Generations)
+	assert.NotEqual(t, report.SlotNumbers, resumedReport.SlotNumbers)
+	assert.False(t, report.IsTransient)
 }

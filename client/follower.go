@@ -38,6 +38,8 @@ type follower struct {
 	shardIDs     []uint32      // Sorted.
 	quota        rpc.PageQuota // Usually nil.
 	member       *groupMember  // Nil without a group.
+	// reportDue brings the next report forward.
+	reportDue chan struct{}
 
 	// mutex guards the rest, and makes its holder the owner of subscription.
 	mutex  sync.Mutex
@@ -95,6 +97,7 @@ type followedShard struct {
 	shardStaleness
 	shardQuota
 	shardPushes
+	shardSlot
 }
 
 // shardQueue is a FIFO queue that reuses its capacity.
@@ -128,6 +131,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 	}
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
 	shard.reader.acceptsEarlierTarget = true
+	f.adoptSlot(shard, cursor)
 	f.replaceSnapshot(shard)
 	shard.markBehind(getMonotonicTime())
 	f.enqueueShard(shard)
@@ -141,7 +145,7 @@ func (s *followedShard) markBehind(since time.Duration) {
 }
 
 func (s *followedShard) hasUnreadChanges() bool {
-	return s.needsCurrentRoot || s.reader.isMidDiff() || s.latest.Compare(s.reader.from.Position) > 0
+	return s.needsCurrentRoot || s.reader.isMidDiff() || s.latest.Compare(s.reader.from.Position) > 0 || s.reader.slot != s.slot
 }
 
 func (s *followedShard) needsPage() bool {
@@ -216,6 +220,7 @@ func (f *follower) requestPages() {
 		if !shard.needsPage() {
 			continue
 		}
+		shard.updateReaderSlot()
 		reader := &shard.reader
 		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
 		// A former member may apply one to a fenced sink at any time.
@@ -387,7 +392,10 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	startedAt := getMonotonicTime()
 	f.window.recordPage(startedAt, len(page.Changes))
 	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
-	shard.isHandling, shard.readFailureCount = true, 0
+	shard.isHandling, shard.readFailureCount, shard.hasKnownAge = true, 0, !page.IsFromAgeUnknown
+	if shard.cursor == "" && shard.openingGeneration == 0 {
+		shard.openingGeneration = target.Generation
+	}
 	f.handlerCount++
 	f.enqueueShard(shard)
 	f.requestPages()
@@ -409,6 +417,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	shard.cursor, shard.handlerFailureCount = cursor, 0
 	if page.Done {
 		shard.recordStoredDiff(target.Position, startedAt)
+		shard.hasKnownAge = true
 		f.scheduleRootCheck(shard)
 	}
 	if isShortLiveDiff && !f.options.FencedSink { // Pushes lack reverted keys.
@@ -463,6 +472,9 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 			f.isReloadScheduled = true
 			f.markReloadDue()
 		}
+	case err.Code == apierror.SlotClosed:
+		wait.Notify(f.reportDue) // The slot of a group reopens with its heartbeats.
+		f.retryRead(shard)
 	case isPermanent(err.Code):
 		f.cancel(err)
 	default:

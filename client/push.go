@@ -82,7 +82,8 @@ func (h *pushHub) subscribe(nodeID uint32, isFallback bool, reader *diffReader, 
 		prefixes: reader.selection.prefixes, root: reader.from, checkedAt: time.Now()}
 	stream.subscriptions[s.id] = s
 	stream.unsentRequests = append(stream.unsentRequests, &rootdiffv1.PushSubscription{Id: s.id, Shard: s.shard, From: reader.from.ToProto(),
-		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues})
+		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues,
+		SlotNameHash: reader.slot.NameHash, SlotNumber: reader.slot.Number})
 	wait.Notify(stream.wake)
 	return s
 }

@@ -124,7 +124,7 @@ func (c *Client) openRangeReader(ctx context.Context, shard uint32, prefixes [][
 }
 
 func (r *rangeReader) getTargetRoot() ShardRoot {
-	info := r.cluster.newCursorInfo(r.shard, r.selection)
+	info := r.newCursorInfo()
 	info.Position, info.Root = r.to.Position, r.to.Hash
 	return ShardRoot{Shard: r.shard, Position: r.to.Position, Root: r.to.Hash, Cursor: info.encode()}
 }

@@ -80,6 +80,8 @@ type readCall struct {
 	failureCount          int
 	sameReplicaRetryCount int
 	lastError             atomic.Pointer[Error]
+	// slotError is the last slot_closed of a replica. It ends the call after one pass, so that the caller can open the slot.
+	slotError *Error
 
 	result readResult
 	// buffer holds the bytes of result and of no other, or is nil.
@@ -221,6 +223,13 @@ func (r *readCall) handleFailure(err *Error) {
 	r.lastError.Store(err)
 	r.failureCount++
 	isPassComplete := r.failureCount >= len(r.cluster.routing.Load().getReplicas(r.shard))
+	if err.Code == apierror.SlotClosed {
+		r.slotError = err
+	}
+	if isPassComplete && r.slotError != nil {
+		r.finish(nil, r.slotError)
+		return
+	}
 	if err.Code == apierror.NotLeader || isPassComplete && err.Code != apierror.Overloaded {
 		r.cluster.client.refreshTopology()
 	}

@@ -291,7 +291,7 @@ func (r *reconciler) callHandler(ctx context.Context, changes []Change, isDone b
 	batch := &Batch{Shard: r.shard, Changes: changes, PreviousCursor: r.cursor, Cursor: r.page.Root.Cursor, ReconciliationBegin: !r.hasDelivered,
 		Done: isDone, Position: r.to.Position, Root: r.to.Hash, Version: r.cluster.versionBase + r.to.Generation}
 	if !isDone {
-		info := r.cluster.newCursorInfo(r.shard, r.selection)
+		info := r.newCursorInfo()
 		info.LastKey, info.TargetPosition, info.TargetRoot = changes[len(changes)-1].Key, r.to.Position, r.to.Hash
 		info.InSnapshot, info.InReconciliation = true, true
 		batch.Cursor = info.encode()

@@ -40,51 +40,6 @@ func newConsumerListCommand(global *globalFlags) *cobra.Command {
 	}
 }
 
-func newConsumerHoldCommand(global *globalFlags) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "hold NAME",
-		Short: "Keep a consumer's cursors valid past the retention period",
-		Long: "Keep the cursors of a named consumer or a group valid while it is at most --limit behind, until \"consumer release\".\n\n" +
-			"The consumer may be running or already offline. The cluster keeps only the history around its cursors.\n" +
-			"A hold cannot bring back a cursor that has expired. Repeat the command to change the limit.",
-		Example: "  rootdiff consumer hold billing --limit 72h",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			limitMs, err := readMilliseconds(command, "limit")
-			if err != nil {
-				return err
-			}
-			if limitMs == 0 {
-				return newUsageError("expected --limit, such as 72h")
-			}
-			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.HoldConsumer, &rootdiffv1.HoldConsumerRequest{Name: arguments[0], LimitMs: limitMs})
-			if err != nil {
-				return err
-			}
-			return printResponse(command, global, response, func(output io.Writer) { printConsumers(output, response.Consumers) })
-		},
-	}
-	command.Flags().Duration("limit", 0, "how far the consumer may fall behind; more than the retention (required)")
-	return command
-}
-
-func newConsumerReleaseCommand(global *globalFlags) *cobra.Command {
-	return &cobra.Command{
-		Use:     "release NAME",
-		Short:   "End a consumer's hold",
-		Long:    "End a consumer's hold. Its cursors that are older than the retention period expire.",
-		Example: "  rootdiff consumer release billing",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.ReleaseConsumer, &rootdiffv1.ReleaseConsumerRequest{Name: arguments[0]})
-			if err != nil {
-				return err
-			}
-			return printResponse(command, global, response, func(output io.Writer) { fmt.Fprintf(output, "Released the hold of consumer %q.\n", arguments[0]) })
-		},
-	}
-}
-
 func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
 	request := &rootdiffv1.RemoveConsumerRequest{}
 	var instance string
@@ -97,7 +52,7 @@ func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
 			"for good: a process that is only paused or disconnected could later overwrite newer values with its last batch.",
 		Example: "  rootdiff consumer remove search\n  rootdiff consumer remove search --offline\n  rootdiff consumer remove search --instance 3/4\n" +
 			"  rootdiff consumer remove archive --member archive-2",
-		Args:    cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Name = arguments[0]
 			if command.Flags().Changed("instance") {
@@ -122,7 +77,7 @@ func newConsumerRemoveCommand(global *globalFlags) *cobra.Command {
 	}
 	command.Flags().StringVar(&instance, "instance", "", `only this instance, as "consumer list" prints it`)
 	command.Flags().StringVar(&request.Member, "member", "", "only this stopped member of a group, whose shards then pass on")
-	command.Flags().BoolVar(&request.OfflineOnly, "offline", false, "only the instances that are offline")
+	command.Flags().BoolVar(&request.OfflineOnly, "offline", false, "only the instances that are offline, and the stopped processes of the others")
 	return command
 }
 
@@ -159,6 +114,10 @@ func printConsumers(output io.Writer, consumers []*rootdiffv1.ConsumerStatus) {
 	for _, consumer := range consumers {
 		for _, blocker := range consumer.BlockingMembers {
 			fmt.Fprintf(output, "\n%s\n", wire.DescribeBlockingMember(consumer.Name, blocker.Member, len(blocker.Shards)))
+		}
+		if hasLagOfOfflineSlot(consumer) {
+			fmt.Fprintf(output, "\nconsumer %q has the lag of a stopped process with cursors of its own: start it, or run \"rootdiff consumer remove %s --offline\"\n",
+				consumer.Name, appendPrintable(nil, consumer.Name))
 		}
 	}
 }

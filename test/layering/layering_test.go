@@ -25,6 +25,7 @@ var nodeLayers = [][]string{
 	{"internal/node/server"},
 	{"internal/node/gateway", "internal/consumer/push", "internal/node/raftobserver"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
+	{"internal/consumer/registry"},
 	{"internal/consumer/group"},
 	{"internal/consumer/metadata"},
 	{"internal/replication/shard"},

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
@@ -32,11 +32,14 @@ func TestDiffFromHeldCursorResumesAfterItsTargetHasExpired(t *testing.T) {
 		return cursors, err
 	}
 	putValue("clock", nil)
-	held, err := readDiff("")
-	require.NoError(t, err)
-	stop := c.startFollower(client.FollowOptions{ConsumerName: "billing"}, func(context.Context, *client.Batch) error { return nil })
+	var held atomic.Value
+	stop := c.startFollower(client.FollowOptions{ConsumerName: "billing"}, func(_ context.Context, batch *client.Batch) error {
+		held.Store(batch.Cursor)
+		return nil
+	})
 	c.waitUntil(func(collect *assert.CollectT) {
 		assert.Contains(collect, c.requireExitCode(0, "consumer", "list"), "billing")
+		assert.NotNil(collect, held.Load())
 	})
 	c.requireExitCode(0, "consumer", "hold", "billing", "--limit", "1h")
 	stop()
@@ -44,17 +47,19 @@ func TestDiffFromHeldCursorResumesAfterItsTargetHasExpired(t *testing.T) {
 	for index := range 8 {
 		putValue(fmt.Sprint("label/", index), make([]byte, 500_000))
 	}
-	pages, err := readDiff(held[0])
+	pages, err := readDiff(held.Load().(client.Cursor))
 	require.NoError(t, err)
 	require.Greater(t, len(pages), 1)
 
-	for deadline := time.Now().Add(20 * time.Second); err == nil && time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
+	// The slot closes again within this time. The diffs have no slot, so they do not keep it open.
+	info, err := client.ParseCursor(pages[0])
+	require.NoError(t, err)
+	info.Slot = client.SlotID{}
+	for deadline := time.Now().Add(25 * time.Second); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
 		putValue("clock", []byte(rand.Text()))
-		_, err = readDiff(pages[0])
+		_, err = readDiff(info.GetCursor())
+		require.NoError(t, err)
 	}
-	if err != nil {
-		require.ErrorIs(t, err, client.ErrResnapshotRequired)
-	}
-	// On an overloaded machine the held range may end only after the target.
-	knownbug.ExpectRace(t, "K29", err)
+	_, err = readDiff(pages[0])
+	require.NoError(t, err)
 }

@@ -40,14 +40,14 @@ func TestConsumerReportChangesOnlyInstancesThatTheTokenCovers(t *testing.T) {
 	require.NoError(t, sendReport(owner, &v1.ConsumerReport{Instance: "0/1", Prefixes: ownerPrefixes, LagMs: ownerLagMs, Shards: []uint32{0}, Generations: []uint64{1}}))
 	waitForLags(map[string]uint64{ownerInstance: ownerLagMs})
 
-	for _, prefixes := range [][][]byte{ownerPrefixes, {{}}} {
+	for _, prefixes := range [][][]byte{ownerPrefixes, {{}}, nil} {
 		assert.Equal(t, apierror.PermissionDenied, getCode(sendReport(tenant, &v1.ConsumerReport{Instance: "0/1", Prefixes: prefixes})), "prefixes %q", prefixes)
 	}
-	// A client of 0.1.0 sends no prefixes. The instance text must not select another filter's entry.
-	require.NoError(t, sendReport(tenant, &v1.ConsumerReport{Instance: ownerInstance}))
+	// The instance text must not select another filter's entry.
+	require.NoError(t, sendReport(tenant, &v1.ConsumerReport{Instance: ownerInstance, Prefixes: [][]byte{[]byte("b/")}}))
 	waitForLags(map[string]uint64{ownerInstance: ownerLagMs, ownerInstance + ` ["b/"]`: 0})
 
-	require.NoError(t, sendReport(rotatedOwner, &v1.ConsumerReport{Instance: "0/1", LagMs: 1}))
+	require.NoError(t, sendReport(rotatedOwner, &v1.ConsumerReport{Instance: "0/1", Prefixes: ownerPrefixes, LagMs: 1}))
 	waitForLags(map[string]uint64{ownerInstance: 1, ownerInstance + ` ["b/"]`: 0})
 }
 

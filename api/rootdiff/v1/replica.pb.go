@@ -1635,16 +1635,11 @@ type ConsumerReport struct {
 	IsLagUnknown bool `protobuf:"varint,6,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
 	// The consumer's filter. Consumers with different filters are distinct.
 	Prefixes [][]byte `protobuf:"bytes,7,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	// For each of shards, the generation of the oldest root that the consumer needs. A hold starts there.
+	// For each of shards, which ascend, the generation of the oldest root that the consumer needs. A hold starts there.
 	Shards      []uint32 `protobuf:"varint,8,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Generations []uint64 `protobuf:"varint,9,rep,packed,name=generations,proto3" json:"generations,omitempty"`
-	// A random number that tells apart reporters with the same name, instance and prefixes. A hold covers each.
+	// A random number for each run. Only the run that has last claimed a shard of a slot moves its range.
 	ReporterId uint64 `protobuf:"fixed64,10,opt,name=reporter_id,json=reporterId,proto3" json:"reporter_id,omitempty"`
-	// True in a reporter's first report, whose generations show which stopped reporter it continues.
-	IsFirst bool `protobuf:"varint,11,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
-	// True in the repetition of a run's last report. If the name has a hold, the call then succeeds only once
-	// the metadata group has committed a report of that run.
-	NeedsCommit bool `protobuf:"varint,12,opt,name=needs_commit,json=needsCommit,proto3" json:"needs_commit,omitempty"`
 	// The numbers of the run's slots. If there are several, slot_indexes has an index into them for each of shards.
 	SlotNumbers []uint64 `protobuf:"fixed64,30,rep,packed,name=slot_numbers,json=slotNumbers,proto3" json:"slot_numbers,omitempty"`
 	SlotIndexes []uint32 `protobuf:"varint,31,rep,packed,name=slot_indexes,json=slotIndexes,proto3" json:"slot_indexes,omitempty"`
@@ -1764,20 +1759,6 @@ func (x *ConsumerReport) GetReporterId() uint64 {
 	return 0
 }
 
-func (x *ConsumerReport) GetIsFirst() bool {
-	if x != nil {
-		return x.IsFirst
-	}
-	return false
-}
-
-func (x *ConsumerReport) GetNeedsCommit() bool {
-	if x != nil {
-		return x.NeedsCommit
-	}
-	return false
-}
-
 func (x *ConsumerReport) GetSlotNumbers() []uint64 {
 	if x != nil {
 		return x.SlotNumbers
@@ -1836,10 +1817,6 @@ func (x *ConsumerReport) GetSlotNameHash() uint64 {
 
 type ReportConsumerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The cluster's format version, or 0. From 3 on, only a node of another cluster omits it.
-	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	// True if the name has a hold and the format version is at least 3, so that needs_commit has an effect.
-	IsHeld bool `protobuf:"varint,2,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// Why the metadata leader has not recorded the report, or empty.
 	Problem string `protobuf:"bytes,30,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The shards whose slot another run has claimed. The run must continue them under a new slot.
@@ -1876,20 +1853,6 @@ func (x *ReportConsumerResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReportConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReportConsumerResponse) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *ReportConsumerResponse) GetFormatVersion() uint32 {
-	if x != nil {
-		return x.FormatVersion
-	}
-	return 0
-}
-
-func (x *ReportConsumerResponse) GetIsHeld() bool {
-	if x != nil {
-		return x.IsHeld
-	}
-	return false
 }
 
 func (x *ReportConsumerResponse) GetProblem() string {
@@ -2166,7 +2129,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
 	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
-	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\x94\x05\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xe2\x04\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -2180,9 +2143,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\vgenerations\x18\t \x03(\x04R\vgenerations\x12\x1f\n" +
 	"\vreporter_id\x18\n" +
 	" \x01(\x06R\n" +
-	"reporterId\x12\x19\n" +
-	"\bis_first\x18\v \x01(\bR\aisFirst\x12!\n" +
-	"\fneeds_commit\x18\f \x01(\bR\vneedsCommit\x12!\n" +
+	"reporterId\x12!\n" +
 	"\fslot_numbers\x18\x1e \x03(\x06R\vslotNumbers\x12!\n" +
 	"\fslot_indexes\x18\x1f \x03(\rR\vslotIndexes\x12%\n" +
 	"\x0eclaimed_shards\x18  \x03(\rR\rclaimedShards\x12\x1a\n" +
@@ -2190,24 +2151,24 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\bis_final\x18\" \x01(\bR\aisFinal\x12!\n" +
 	"\fis_transient\x18# \x01(\bR\visTransient\x12$\n" +
 	"\x0eis_age_unknown\x18$ \x01(\bR\fisAgeUnknown\x12$\n" +
-	"\x0eslot_name_hash\x18% \x01(\x06R\fslotNameHash\"\x97\x01\n" +
-	"\x16ReportConsumerResponse\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
-	"\ais_held\x18\x02 \x01(\bR\x06isHeld\x12\x18\n" +
+	"\x0eslot_name_hash\x18% \x01(\x06R\fslotNameHashJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"c\n" +
+	"\x16ReportConsumerResponse\x12\x18\n" +
 	"\aproblem\x18\x1e \x01(\tR\aproblem\x12#\n" +
-	"\rfenced_shards\x18\x1f \x03(\rR\ffencedShards\"p\n" +
+	"\rfenced_shards\x18\x1f \x03(\rR\ffencedShardsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"p\n" +
 	"\x11ReopenSlotRequest\x12$\n" +
 	"\x0eslot_name_hash\x18\x01 \x01(\x06R\fslotNameHash\x12\x1f\n" +
 	"\vslot_number\x18\x02 \x01(\x06R\n" +
 	"slotNumber\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\"-\n" +
 	"\x12ReopenSlotResponse\x12\x17\n" +
-	"\ais_open\x18\x01 \x01(\bR\x06isOpen2\xa9\x02\n" +
+	"\ais_open\x18\x01 \x01(\bR\x06isOpen2\xf8\x02\n" +
 	"\aReplica\x12E\n" +
 	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
 	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +
 	"\vWatchFrames\x12\x1f.rootdiff.v1.WatchFramesRequest\x1a\x12.rootdiff.v1.Frame0\x01\x12R\n" +
-	"\x0eReportConsumer\x12\x1b.rootdiff.v1.ConsumerReport\x1a#.rootdiff.v1.ReportConsumerResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\x0eReportConsumer\x12\x1b.rootdiff.v1.ConsumerReport\x1a#.rootdiff.v1.ReportConsumerResponse\x12M\n" +
+	"\n" +
+	"ReopenSlot\x12\x1e.rootdiff.v1.ReopenSlotRequest\x1a\x1f.rootdiff.v1.ReopenSlotResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_replica_proto_rawDescOnce sync.Once
@@ -2271,12 +2232,14 @@ var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	4,  // 21: rootdiff.v1.Replica.Exchange:input_type -> rootdiff.v1.Requests
 	16, // 22: rootdiff.v1.Replica.WatchFrames:input_type -> rootdiff.v1.WatchFramesRequest
 	18, // 23: rootdiff.v1.Replica.ReportConsumer:input_type -> rootdiff.v1.ConsumerReport
-	1,  // 24: rootdiff.v1.Replica.GetTopology:output_type -> rootdiff.v1.Topology
-	5,  // 25: rootdiff.v1.Replica.Exchange:output_type -> rootdiff.v1.Responses
-	17, // 26: rootdiff.v1.Replica.WatchFrames:output_type -> rootdiff.v1.Frame
-	19, // 27: rootdiff.v1.Replica.ReportConsumer:output_type -> rootdiff.v1.ReportConsumerResponse
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
+	20, // 24: rootdiff.v1.Replica.ReopenSlot:input_type -> rootdiff.v1.ReopenSlotRequest
+	1,  // 25: rootdiff.v1.Replica.GetTopology:output_type -> rootdiff.v1.Topology
+	5,  // 26: rootdiff.v1.Replica.Exchange:output_type -> rootdiff.v1.Responses
+	17, // 27: rootdiff.v1.Replica.WatchFrames:output_type -> rootdiff.v1.Frame
+	19, // 28: rootdiff.v1.Replica.ReportConsumer:output_type -> rootdiff.v1.ReportConsumerResponse
+	21, // 29: rootdiff.v1.Replica.ReopenSlot:output_type -> rootdiff.v1.ReopenSlotResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name

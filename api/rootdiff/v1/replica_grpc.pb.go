@@ -23,6 +23,7 @@ const (
 	Replica_Exchange_FullMethodName       = "/rootdiff.v1.Replica/Exchange"
 	Replica_WatchFrames_FullMethodName    = "/rootdiff.v1.Replica/WatchFrames"
 	Replica_ReportConsumer_FullMethodName = "/rootdiff.v1.Replica/ReportConsumer"
+	Replica_ReopenSlot_FullMethodName     = "/rootdiff.v1.Replica/ReopenSlot"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -40,8 +41,10 @@ type ReplicaClient interface {
 	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
 	// WatchFrames subscribes to this node's relay.
 	WatchFrames(ctx context.Context, in *WatchFramesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Frame], error)
-	// ReportConsumer records a named consumer's lag for Admin.ListConsumers.
+	// ReportConsumer records a named consumer's slots and lag. It opens those slots if the name has a hold.
 	ReportConsumer(ctx context.Context, in *ConsumerReport, opts ...grpc.CallOption) (*ReportConsumerResponse, error)
+	// ReopenSlot answers slot_closed for a reader that sends no reports. It moves the start of no held range.
+	ReopenSlot(ctx context.Context, in *ReopenSlotRequest, opts ...grpc.CallOption) (*ReopenSlotResponse, error)
 }
 
 type replicaClient struct {
@@ -104,6 +107,16 @@ func (c *replicaClient) ReportConsumer(ctx context.Context, in *ConsumerReport, 
 	return out, nil
 }
 
+func (c *replicaClient) ReopenSlot(ctx context.Context, in *ReopenSlotRequest, opts ...grpc.CallOption) (*ReopenSlotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReopenSlotResponse)
+	err := c.cc.Invoke(ctx, Replica_ReopenSlot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ReplicaServer is the server API for Replica service.
 // All implementations must embed UnimplementedReplicaServer
 // for forward compatibility.
@@ -119,8 +132,10 @@ type ReplicaServer interface {
 	Exchange(grpc.BidiStreamingServer[Requests, Responses]) error
 	// WatchFrames subscribes to this node's relay.
 	WatchFrames(*WatchFramesRequest, grpc.ServerStreamingServer[Frame]) error
-	// ReportConsumer records a named consumer's lag for Admin.ListConsumers.
+	// ReportConsumer records a named consumer's slots and lag. It opens those slots if the name has a hold.
 	ReportConsumer(context.Context, *ConsumerReport) (*ReportConsumerResponse, error)
+	// ReopenSlot answers slot_closed for a reader that sends no reports. It moves the start of no held range.
+	ReopenSlot(context.Context, *ReopenSlotRequest) (*ReopenSlotResponse, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -142,6 +157,9 @@ func (UnimplementedReplicaServer) WatchFrames(*WatchFramesRequest, grpc.ServerSt
 }
 func (UnimplementedReplicaServer) ReportConsumer(context.Context, *ConsumerReport) (*ReportConsumerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportConsumer not implemented")
+}
+func (UnimplementedReplicaServer) ReopenSlot(context.Context, *ReopenSlotRequest) (*ReopenSlotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReopenSlot not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
 func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
@@ -218,6 +236,24 @@ func _Replica_ReportConsumer_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_ReopenSlot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReopenSlotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).ReopenSlot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_ReopenSlot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).ReopenSlot(ctx, req.(*ReopenSlotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -232,6 +268,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportConsumer",
 			Handler:    _Replica_ReportConsumer_Handler,
+		},
+		{
+			MethodName: "ReopenSlot",
+			Handler:    _Replica_ReopenSlot_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

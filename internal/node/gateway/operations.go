@@ -177,7 +177,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 			}
 			return encode(changes)
 		}
-		return g.client.Diff(ctx, options, func(page client.Page) error {
+		return g.client.Diff(auth.ForwardQuotaName(ctx), options, func(page client.Page) error {
 			if err := grow(getDiffBytes(&page)); err != nil {
 				rpc.RecycleBuffer(page.Encoded)
 				return err

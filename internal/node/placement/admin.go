@@ -3,7 +3,6 @@ package placement
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -81,10 +80,7 @@ func (s adminService) SetConfig(ctx context.Context, request *rootdiffv1.SetConf
 }
 
 func (s adminService) ListConsumers(ctx context.Context, request *rootdiffv1.ListConsumersRequest) (*rootdiffv1.ListConsumersResponse, error) {
-	return serveOnLeader(ctx, s, rootdiffv1.Admin_ListConsumers_FullMethodName, request,
-		func(l *leader, _ context.Context, _ *rootdiffv1.ListConsumersRequest) (*rootdiffv1.ListConsumersResponse, error) {
-			return &rootdiffv1.ListConsumersResponse{Consumers: l.listConsumers(time.Now())}, nil
-		})
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_ListConsumers_FullMethodName, request, (*leader).listConsumers)
 }
 
 func (s adminService) RemoveConsumer(ctx context.Context, request *rootdiffv1.RemoveConsumerRequest) (*rootdiffv1.RemoveConsumerResponse, error) {
@@ -174,7 +170,9 @@ func (l *leader) setConfig(ctx context.Context, request *rootdiffv1.SetConfigReq
 			return err
 		}
 		if config.RetentionMs > d.Config.RetentionMs {
-			l.recordExpiry(d)
+			// No root comes back.
+			d.setHolds(d.Holds.GetRecords())
+			d.Holds.ExpiredBeforeUnixMs = l.consumers.GetExpiryHorizon(d.ClusterState)
 		}
 		d.Config, d.isChanged = config, true
 		return nil

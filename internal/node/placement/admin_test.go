@@ -8,13 +8,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -180,8 +178,8 @@ func TestOfflineConsumerCountsDownAcrossFailover(t *testing.T) {
 			require.NoError(t, err)
 			return response.Consumers
 		}
-		require.ErrorIs(t, follower.agent.ReportConsumer(t.Context(), &rootdiffv1.ConsumerReport{}), apierror.InvalidArgument)
-		require.NoError(t, follower.agent.ReportConsumer(t.Context(), &rootdiffv1.ConsumerReport{Name: "billing", ShardCount: 12, LagMs: 5000}))
+		require.ErrorIs(t, follower.reportConsumer(&rootdiffv1.ConsumerReport{}), apierror.InvalidArgument)
+		require.NoError(t, follower.reportConsumer(&rootdiffv1.ConsumerReport{Name: "billing", ShardCount: 12, LagMs: 5000}))
 		time.Sleep(5 * time.Second)
 		consumer := listConsumers()[0]
 		require.True(t, consumer.IsOnline)
@@ -196,17 +194,6 @@ func TestOfflineConsumerCountsDownAcrossFailover(t *testing.T) {
 		stats := c.getMetadataLeader().agent.Stats()
 		require.Equal(t, 1, stats.OfflineConsumerCount)
 		require.Equal(t, 2, stats.LiveNodeCount)
-	})
-}
-
-func TestConsumerReportWithUnknownFieldsDoesNotBlockHeartbeats(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
-		follower := startCluster(t, 3, newSmallConfig()).getFollower()
-		report := &rootdiffv1.ConsumerReport{Name: "billing"}
-		report.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, rpc.MaxMessageBytes-100)))
-		require.NoError(t, follower.agent.ReportConsumer(t.Context(), report))
-		time.Sleep(10 * time.Second)
-		require.Less(t, follower.agent.Stats().SyncAge, 5*time.Second)
 	})
 }
 

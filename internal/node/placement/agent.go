@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -74,10 +75,9 @@ type Agent struct {
 	leaderCalls    leaderCalls
 
 	// mutex guards the fields below, the publication of views, and additions to workers.
-	mutex           sync.Mutex
-	workers         sync.WaitGroup
-	addressHints    map[uint32]*peerpb.AddressHint
-	consumerReports map[consumerKey]queuedReport
+	mutex        sync.Mutex
+	workers      sync.WaitGroup
+	addressHints map[uint32]*peerpb.AddressHint
 }
 
 // NewAgent loads the identity and the local copy of the metadata, if there are any.
@@ -85,7 +85,7 @@ func NewAgent(config Config) (*Agent, error) {
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), startedAt: time.Now(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
-		addressHints: map[uint32]*peerpb.AddressHint{}, consumerReports: map[consumerKey]queuedReport{}, membershipDamaged: make(chan struct{}, 1),
+		addressHints: map[uint32]*peerpb.AddressHint{}, membershipDamaged: make(chan struct{}, 1),
 	}
 	if err := a.directory.create(); err != nil {
 		return nil, err
@@ -204,7 +204,7 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 		next.tokens = buildTokenIndex(state.Tokens)
 	}
 	if state.Holds.GetVersion() != old.holds.Version {
-		next.holds = buildHoldTable(state.Holds)
+		next.holds = registry.BuildHoldTable(state.Holds)
 	}
 	next.retentionRaisedAt = old.retentionRaisedAt
 	// Every raise advances the recorded expiry, which reveals one between two states with the same retention.

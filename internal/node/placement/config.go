@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 )
 
 // Config holds the settings and dependencies of an Agent.
@@ -29,6 +31,8 @@ type Config struct {
 	// GetHeldBytes returns the disk space that the roots from a generation on take in a local replica beyond
 	// the retention period. It is called only while there are holds.
 	GetHeldBytes func(shard uint32, fromGeneration, toGeneration uint64) uint64
+	// GetSlotVersion returns ReplicaReport.slot_version and slot_generation of a local replica, or zeros.
+	GetSlotVersion func(shard uint32) (version, generation uint64)
 	// OnFatal is called at most once, when the node must stop: it was removed, another live process
 	// has its node ID, or its replicas could not be bootstrapped. It must not wait for Close.
 	OnFatal func(error)
@@ -73,13 +77,5 @@ type Stats struct {
 	HasClusterStats                                                   bool
 	NodeCount, LiveNodeCount                                          int
 	LeaderlessShardCount, UnderReplicatedShardCount, MovingShardCount int
-	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount      int
-	BlockedGroupCount                                                 int
-	// MaxUnheldConsumerLag subtracted from the retention is the time until the first cursor without a hold may expire.
-	MaxConsumerLag, MaxUnheldConsumerLag time.Duration
-	// MaxHoldUsage is the largest fraction of its limit that a held consumer's lag has reached.
-	MaxHoldUsage float64
-	MaxHeldBytes uint64
-	// MaxOnlineConsumerLag leaves out the consumers that have stopped reporting.
-	MaxOnlineConsumerLag time.Duration
+	registry.Stats
 }

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -9,72 +8,46 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
-func isHeld(ranges []*peerpb.HeldRange, generation uint64) bool {
-	return coversRanges(ranges, []*peerpb.HeldRange{{FromGeneration: generation, ToGeneration: generation}})
-}
-
-// A record that is dated by clockOffset is what a leader with such a wall clock leaves to its successor.
-func TestConsumerRecordsSurviveLeadersWithDifferentClocks(t *testing.T) {
-	for _, clockOffset := range []time.Duration{100 * time.Hour, -100 * time.Hour} {
-		t.Run(clockOffset.String(), func(t *testing.T) {
-			runInBubble(t, func(t *testing.T) {
-				c := startCluster(t, 3, newSmallConfig())
-				first := c.getMetadataLeader()
-				l := first.agent.leader.Load()
-				record := &peerpb.ConsumerRecord{Report: &rootdiffv1.ConsumerReport{Name: "billing"}, ReportedUnixMs: time.Now().Add(clockOffset).UnixMilli()}
-				l.proposalMutex.Lock()
-				isApplied := l.propose(&peerpb.MetadataEntry{BaseVersion: l.machine.getVersion(), Consumers: []*peerpb.ConsumerRecord{record}})
-				l.proposalMutex.Unlock()
-				require.True(t, isApplied)
-				first.stop()
-				time.Sleep(10 * time.Second)
-
-				l = c.getMetadataLeader().agent.leader.Load()
-				require.Len(t, l.machine.getConsumers(), 1)
-				l.recordConsumers([]*peerpb.AgedConsumerReport{{Report: &rootdiffv1.ConsumerReport{Name: "billing", LagMs: 7}}}, time.Now())
-				time.Sleep(consumerSaveInterval)
-				require.EqualValues(t, 7, l.machine.getConsumers()[consumerKey{name: "billing"}].Report.LagMs)
-			})
-		})
+func (n *testNode) reportConsumer(report *rootdiffv1.ConsumerReport) error {
+	ctx := n.cluster.newContext(testTimeout)
+	request, err := registry.NewReportRequest(ctx, report, n.agent.GetTopology().ShardCount)
+	if err == nil {
+		_, err = n.agent.UpdateSlots(ctx, request)
 	}
+	return err
 }
 
-func TestHoldCoversEveryReporterOfAnInstance(t *testing.T) {
+func TestFirstReportSurvivesTheLeaderThatAnsweredIt(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		config := newSmallConfig()
-		config.RetentionMs = 1_000_000
-		l := startCluster(t, 3, config).getMetadataLeader().agent.leader.Load()
-		sendReport := func(reporterID, generation uint64, isFirst bool) {
-			report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: reporterID, IsFirst: isFirst, Shards: []uint32{0}, Generations: []uint64{generation}}
-			l.recordConsumers([]*peerpb.AgedConsumerReport{{Report: report}}, time.Now())
-			time.Sleep(10 * time.Millisecond)
-		}
-		listRanges := func() []*peerpb.HeldRange { return listHeldRanges(l.agent.getState(), l.getConsumers(), "customs") }
-		sendReport(1, 10, false)
-		sendReport(2, 12, false)
-		time.Sleep(2 * minSilenceLimit)
-		sendReport(3, 100, false)
-		l.recordEndGenerations(l.agent.getState(), []uint64{20}, time.Now())
-		require.True(t, isHeld(listRanges(), 10))
-		require.False(t, isHeld(listRanges(), 50))
+		c := startCluster(t, 3, newSmallConfig())
+		node := c.getMetadataLeader()
+		require.NoError(t, node.reportConsumer(&rootdiffv1.ConsumerReport{Name: "customs"}))
+		node.stop()
+		require.Len(t, c.getMetadataLeader().agent.leader.Load().consumers.ListConsumers(), 1)
+	})
+}
 
-		sendReport(4, 13, true)
-		sendReport(4, 100, false)
-		require.True(t, isHeld(listRanges(), 10), "either of the stopped reporters may be the one that is still offline")
-		sendReport(5, 10, true)
-		sendReport(5, 100, false)
-		require.False(t, isHeld(listRanges(), 13))
-
-		for reporterID := range uint64(50) {
-			sendReport(10+reporterID, 200, false)
+func TestReportWithoutAMetadataQuorumFailsWithinASecond(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		survivor := c.getMetadataLeader()
+		for _, node := range c.nodes {
+			if node != survivor {
+				node.stop()
+			}
 		}
-		require.True(t, isHeld(listRanges(), 100))
-		require.Less(t, len(l.getConsumers()[consumerKey{name: "customs"}].OtherReporters), 20)
+		for range 10 {
+			startedAt := time.Now()
+			require.ErrorIs(t, survivor.reportConsumer(&rootdiffv1.ConsumerReport{Name: "customs"}), apierror.Unavailable)
+			require.Less(t, time.Since(startedAt), time.Second)
+			time.Sleep(time.Second)
+		}
 	})
 }
 
@@ -92,35 +65,46 @@ func TestOversizedMetadataChangeIsRefused(t *testing.T) {
 	})
 }
 
-func TestCredentialGetsHalfOfTheListedConsumers(t *testing.T) {
+func TestUnconfirmedReplicaReportsNoGeneration(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		l := startCluster(t, 3, newSmallConfig()).getMetadataLeader().agent.leader.Load()
-		for _, credential := range []string{"dock", "billing"} {
-			var reports []*peerpb.AgedConsumerReport
-			for index := range map[string]int{"dock": maxConsumerCount/2 + 10, "billing": 1}[credential] {
-				reports = append(reports, &peerpb.AgedConsumerReport{Report: &rootdiffv1.ConsumerReport{Name: credential, Instance: fmt.Sprint(index)}, Credential: credential})
-			}
-			l.recordConsumers(reports, time.Now())
-			time.Sleep(3 * time.Second)
+		c := startCluster(t, 3, newSmallConfig())
+		agent := c.nodes[0].agent
+		agent.rates.mutex.Lock()
+		agent.config.GetLoad = func() Load { return Load{Contents: map[uint32]ShardContents{0: {Generation: 7}}} }
+		agent.rates.mutex.Unlock()
+		getGeneration := func() uint64 {
+			time.Sleep(2 * commitTimeout)
+			agent.buildReport()
+			agent.rates.mutex.Lock()
+			defer agent.rates.mutex.Unlock()
+			return agent.rates.load.Contents[0].Generation
 		}
-		require.Equal(t, maxConsumerCount/2+1, len(l.machine.getConsumers()))
+		require.EqualValues(t, 7, getGeneration())
+		c.nodes[1].stop()
+		c.nodes[2].stop()
+		require.Zero(t, getGeneration())
 	})
 }
 
-func TestQueuedReportsOfRestartedProcessesArriveInOrder(t *testing.T) {
+func TestRaisedRetentionDoesNotReviveExpiredConsumer(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
-		c := startCluster(t, 3, newSmallConfig())
-		agent := c.getFollower().agent
-		const lastGeneration = 21
-		for generation := uint64(2); generation <= lastGeneration; generation++ {
-			report := &rootdiffv1.ConsumerReport{Name: "customs", ReporterId: generation / 2, IsFirst: generation%2 == 0, Shards: []uint32{0}, Generations: []uint64{generation}}
-			require.NoError(t, agent.ReportConsumer(c.newContext(testTimeout), report))
-			time.Sleep(time.Microsecond)
+		config := newSmallConfig()
+		config.RetentionMs = 5000
+		c := startCluster(t, 3, config)
+		node := c.getMetadataLeader()
+		for _, name := range []string{"expired", "valid"} {
+			time.Sleep(time.Minute)
+			require.NoError(t, node.reportConsumer(&rootdiffv1.ConsumerReport{Name: name}))
 		}
-		time.Sleep(3 * heartbeatInterval)
-		record := c.getMetadataLeader().agent.leader.Load().getConsumers()[consumerKey{name: "customs"}]
-		require.Empty(t, record.OtherReporters)
-		require.Equal(t, []uint64{lastGeneration}, record.Report.Generations)
-		require.Empty(t, agent.listConsumerReports())
+		time.Sleep(2 * time.Second)
+		l := node.agent.leader.Load()
+		_, err := l.setConfig(c.newContext(testTimeout), &rootdiffv1.SetConfigRequest{RetentionMs: 3_600_000})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.Negative(t, l.consumers.ListConsumers()[0].ExpiresInMs)
+		require.Positive(t, l.consumers.ListConsumers()[1].ExpiresInMs)
+		response, err := l.holdConsumer(c.newContext(testTimeout), &rootdiffv1.HoldConsumerRequest{Name: "expired", LimitMs: 7_200_000})
+		require.NoError(t, err)
+		require.Negative(t, response.Consumers[0].ExpiresInMs)
 	})
 }

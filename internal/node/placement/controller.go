@@ -115,11 +115,9 @@ func (l *leader) runController() {
 		// A round that fails is superseded by the next one.
 		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error {
 			l.planRound(d, moves, time.Now())
-			l.refreshHolds(d, time.Now())
 			return nil
 		}})
 		l.groups.RunRound()
-		l.saveConsumers(time.Now())
 	}
 }
 

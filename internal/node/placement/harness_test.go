@@ -257,9 +257,10 @@ func (n *testNode) start() *testNode {
 	}
 	agent, err := NewAgent(Config{
 		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds, ClusterID: n.clusterID,
-		DialOptions:  []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
-		GetHeldBytes: func(uint32, uint64, uint64) uint64 { return 0 },
-		GetLoad:      getLoad, OnFatal: onFatal, Logger: logger,
+		DialOptions:    []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
+		GetHeldBytes:   func(uint32, uint64, uint64) uint64 { return 0 },
+		GetSlotVersion: func(uint32) (uint64, uint64) { return n.agent.getState().Holds.GetVersion(), 0 },
+		GetLoad:        getLoad, OnFatal: onFatal, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	n.agent, n.failures = agent, failures

@@ -16,6 +16,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
@@ -33,7 +34,7 @@ const (
 
 const (
 	minimumDuration    = time.Second
-	maximumDuration    = 10 * 365 * 24 * time.Hour
+	maximumDuration    = registry.MaxDuration
 	foundingRetryDelay = 20 * time.Millisecond
 	// delegatedInitHeader marks an Init request that a node passed to one of its --join nodes, which passes it to no other.
 	delegatedInitHeader = "rootdiff-delegated-init"

@@ -12,7 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
-	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -43,29 +43,27 @@ type mutation struct {
 
 // leader is one term of metadata leadership: the only writer of the state, and what nodes reported in the term.
 type leader struct {
-	agent         *Agent
-	machine       *machine
-	ctx           context.Context // Ends with the term.
-	cancel        context.CancelFunc
-	startedAt     time.Time
-	consumerClock metadata.Clock
+	agent     *Agent
+	machine   *machine
+	ctx       context.Context // Ends with the term.
+	cancel    context.CancelFunc
+	startedAt time.Time
 
 	mutations chan mutation
 	// roundDue starts the controller's next round early.
 	roundDue chan struct{}
-	// proposalMutex allows one entry in flight, so that each is computed from the state that it applies to.
-	proposalMutex sync.Mutex
-	// holdsChangedAt, which proposalMutex guards, is when refreshHolds last changed the holds.
-	holdsChangedAt time.Time
-	proposals      chan multiraft.Proposal
-	joinCount      atomic.Int32
-	initCallCount  atomic.Int32
-	hasMoves       atomic.Bool
+	// proposalSemaphore allows one entry in flight, so that each is computed from the state that it applies to.
+	proposalSemaphore chan struct{}
+	proposals         chan multiraft.Proposal
+	joinCount         atomic.Int32
+	initCallCount     atomic.Int32
+	hasMoves          atomic.Bool
 	// peakMeanWriteRate and plannedAt belong to planRound.
 	peakMeanWriteRate float64
 	plannedAt         time.Time
 
-	groups *group.Service
+	groups    *group.Service
+	consumers *registry.Leader
 
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.
@@ -74,25 +72,20 @@ type leader struct {
 	majoritySilentAt time.Time
 	heartbeats       map[uint32]heartbeat
 	tokenQuorum      tokenQuorum
-	// unsavedConsumers holds the reports that are newer than the replicated ones.
-	unsavedConsumers consumerTable
-	// urgentConsumers marks those of them that the next round must replicate.
-	urgentConsumers map[consumerKey]bool
 }
 
 func startLeader(m *machine) *leader {
-	records := m.takeSnapshot().Consumers
-	clock := newConsumerClock(records, time.Now())
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
-		roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, unsavedConsumers: consumerTable{}, urgentConsumers: map[consumerKey]bool{},
-		consumerClock: clock,
+		proposalSemaphore: make(chan struct{}, 1), roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{},
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
 	l.groups = group.NewService(l.ctx, leaderAccess{l}, m.listGroups)
+	l.consumers = registry.NewLeader(l.ctx, leaderAccess{l}, m.slots, l.groups, m.agent.config.Logger)
 	m.agent.leader.Store(l)
 	m.agent.startWorker(l.runMutations)
 	m.agent.startWorker(l.runController)
+	m.agent.startWorker(func() { l.consumers.Run(heartbeatInterval) })
 	return l
 }
 
@@ -169,8 +162,8 @@ func (l *leader) runMutations() {
 }
 
 func (l *leader) commitMutations(batch []mutation) {
-	l.proposalMutex.Lock()
-	defer l.proposalMutex.Unlock()
+	l.proposalSemaphore <- struct{}{}
+	defer func() { <-l.proposalSemaphore }()
 	d := newDraft(l.agent.getState())
 	results := make([]error, len(batch))
 	for index, m := range batch {
@@ -198,7 +191,7 @@ func checkEntrySize(byteCount int) error {
 	return wire.CheckSize("size in bytes of the metadata change", byteCount, maxEntryBytes)
 }
 
-// propose reports whether entry is known to have been applied. The caller holds proposalMutex.
+// propose reports whether entry is known to have been applied. The caller holds proposalSemaphore.
 func (l *leader) propose(entry *peerpb.MetadataEntry) bool {
 	entry.FormatVersion = wire.LatestFormatVersion
 	data, err := proto.Marshal(entry)

@@ -21,8 +21,8 @@ func (a leaderAccess) ListNodeReports() map[uint32]*peerpb.NodeReport {
 
 func (a leaderAccess) Propose(ctx context.Context, entry *peerpb.MetadataEntry) error {
 	l := a.leader
-	l.proposalMutex.Lock()
-	defer l.proposalMutex.Unlock()
+	l.proposalSemaphore <- struct{}{}
+	defer func() { <-l.proposalSemaphore }()
 	if cmp.Or(l.ctx.Err(), ctx.Err()) != nil {
 		return errNotLeader
 	}

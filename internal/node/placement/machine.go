@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -100,11 +99,12 @@ type machine struct {
 	// isRaftLeader belongs to SetLeader and Apply.
 	isRaftLeader bool
 
-	mutex        sync.Mutex // Guards the fields below.
-	appliedIndex uint64
-	state        *peerpb.ClusterState // nil before the first entry.
-	consumers    consumerTable
-	groups       group.Table
+	mutex           sync.Mutex // Guards the fields below.
+	appliedIndex    uint64
+	state           *peerpb.ClusterState // nil before the first entry.
+	legacyConsumers registry.LegacyTable // Empty after the migration.
+	slots           *registry.Table
+	groups          group.Table
 }
 
 func (m *machine) TakeProposal(time.Time) (multiraft.Proposal, time.Duration) {
@@ -165,15 +165,9 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 	if command.MigrationUnixMs != 0 {
 		m.applyMigration(time.UnixMilli(command.MigrationUnixMs))
 	}
-	m.consumers.merge(command.Consumers)
-	m.consumers.updateGroups(command.GroupUpdates)
+	m.legacyConsumers.ApplyEntry(command, m.state.GetHolds())
+	m.slots.ApplyEntry(command)
 	m.groups.ApplyChanges(command.GroupChanges)
-	for _, removed := range command.RemovedConsumers {
-		delete(m.consumers, getConsumerKey(removed))
-	}
-	if command.ConsumerHorizonUnixMs > 0 {
-		m.consumers.forgetBefore(command.ConsumerHorizonUnixMs, m.state)
-	}
 	return true, nil
 }
 
@@ -194,12 +188,6 @@ func (m *machine) getVersion() uint64 {
 	return m.state.GetVersion()
 }
 
-func (m *machine) getConsumers() consumerTable {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return maps.Clone(m.consumers)
-}
-
 func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -208,14 +196,16 @@ func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
 
 // loadSnapshot replaces all replicated state. It is the inverse of buildSnapshot. The caller holds mutex, or is Open.
 func (m *machine) loadSnapshot(snapshot *peerpb.MetadataSnapshot) {
-	m.appliedIndex, m.state, m.consumers = snapshot.AppliedIndex, snapshot.State, consumerTable{}
-	m.consumers.merge(snapshot.Consumers)
+	m.appliedIndex, m.state = snapshot.AppliedIndex, snapshot.State
+	m.legacyConsumers, m.slots = registry.NewLegacyTable(snapshot.Consumers), registry.NewTable(snapshot.SlotRecords)
 	m.groups = group.NewTable(snapshot.Groups)
 }
 
 // buildSnapshot returns all replicated state. The caller holds mutex.
 func (m *machine) buildSnapshot() *peerpb.MetadataSnapshot {
-	return &peerpb.MetadataSnapshot{AppliedIndex: m.appliedIndex, State: m.state, Consumers: slices.Collect(maps.Values(m.consumers)), Groups: m.groups.ListRecords()}
+	return &peerpb.MetadataSnapshot{
+		AppliedIndex: m.appliedIndex, State: m.state, Consumers: m.legacyConsumers.ListRecords(), SlotRecords: m.slots.ListRecords(), Groups: m.groups.ListRecords(),
+	}
 }
 
 func (m *machine) GetDurableIndex() uint64 { return m.durableIndex.Load() }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -22,7 +23,7 @@ import (
 // snapshot.State and its Holds are copies that have the entry's version; all other records are shared, and must be replaced.
 func migrateMetadata(snapshot *peerpb.MetadataSnapshot, migratedAt time.Time) {
 	snapshot.Groups = group.Migrate(snapshot.Consumers, snapshot.State, migratedAt)
-	snapshot.Consumers = slices.DeleteFunc(snapshot.Consumers, isGroup)
+	snapshot.SlotRecords, snapshot.Consumers = registry.Migrate(snapshot.Consumers, snapshot.State), nil
 }
 
 // migrationContext is the Proposal.Context of a migration entry.

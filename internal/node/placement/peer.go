@@ -64,10 +64,6 @@ func (s peerService) CoordinateGroups(ctx context.Context, request *peerpb.Group
 	return nil, errNotLeader
 }
 
-func (s peerService) CommitConsumerReport(ctx context.Context, request *peerpb.CommitConsumerReportRequest) (*peerpb.CommitConsumerReportResponse, error) {
-	return tryLeader(ctx, s.agent, reportCommitTimeout, peerpb.Placement_CommitConsumerReport_FullMethodName, request, (*leader).commitConsumerReport)
-}
-
 func (s peerService) GetReport(ctx context.Context, target *peerpb.NodeTarget) (*peerpb.NodeReport, error) {
 	if err := s.checkTarget(target); err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -81,7 +82,7 @@ func (t *rateTracker) update(now time.Time, getLoad func() Load) (Load, map[uint
 func (r shardRate) getSustainedRate() float64 { return min(r.rate, slices.Min(r.samples[:])) }
 
 // readLoad omits the generations of the replicas that no quorum has recently confirmed. One that replays its log is behind
-// the consumers, so its generation would end a held range before their cursors.
+// the consumers, so its generation would make a lagging group look current.
 func (a *Agent) readLoad() Load {
 	isConfirmed := map[uint32]bool{}
 	for _, group := range a.host.Load().ListGroups() {
@@ -122,10 +123,11 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			replica.CaughtUpLearners, replica.OutgoingVoters = members.CaughtUpLearners, members.OutgoingVoters
 			contents := load.Contents[group.GetID()]
 			replica.KeyCount, replica.DiskBytes, replica.Generation = contents.KeyCount, contents.DiskBytes, contents.Generation
+			replica.SlotVersion, replica.SlotGeneration = a.config.GetSlotVersion(group.GetID())
 		}
 		report.Replicas = append(report.Replicas, replica)
 	}
-	report.HeldBytes = a.measureHolds(report.Replicas)
+	report.HeldBytes = registry.MeasureHolds(a.getState().Holds, report.Replicas, a.config.GetHeldBytes)
 	return report
 }
 

@@ -212,3 +212,7 @@ func (d *draft) setPlacement(group multiraft.GroupID, nodes, leaving []uint32) {
 func (d *draft) setTokens(records []*peerpb.TokenRecord) {
 	d.Tokens, d.isChanged = &peerpb.TokenSet{Version: d.Version, Records: records}, true
 }
+
+func (d *draft) setHolds(records []*peerpb.HoldRecord) {
+	d.Holds, d.isChanged = &peerpb.HoldSet{Version: d.Version, Records: records, ExpiredBeforeUnixMs: d.Holds.GetExpiredBeforeUnixMs()}, true
+}

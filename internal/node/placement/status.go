@@ -196,26 +196,5 @@ func (l *leader) addStats(stats *Stats) {
 	stats.LeaderlessShardCount = int(status.LeaderlessShardCount)
 	stats.UnderReplicatedShardCount = int(status.UnderReplicatedShardCount)
 	stats.MovingShardCount = int(status.MovingShardCount)
-	for _, consumer := range l.listConsumers(now) {
-		stats.ConsumerCount++
-		lag := time.Duration(consumer.LagMs) * time.Millisecond
-		stats.MaxConsumerLag = max(stats.MaxConsumerLag, lag)
-		if consumer.IsOnline {
-			stats.MaxOnlineConsumerLag = max(stats.MaxOnlineConsumerLag, lag)
-		} else {
-			stats.OfflineConsumerCount++
-		}
-		if consumer.HoldLimitMs > 0 {
-			stats.MaxHoldUsage = max(stats.MaxHoldUsage, 1-float64(consumer.ExpiresInMs)/float64(consumer.HoldLimitMs))
-			stats.MaxHeldBytes = max(stats.MaxHeldBytes, consumer.HeldBytes)
-		} else {
-			stats.MaxUnheldConsumerLag = max(stats.MaxUnheldConsumerLag, lag)
-		}
-		if len(consumer.BlockingMembers) > 0 {
-			stats.BlockedGroupCount++
-		}
-		if consumer.IsLagUnknown {
-			stats.UnknownLagConsumerCount++
-		}
-	}
+	stats.Stats = l.consumers.GetStats()
 }

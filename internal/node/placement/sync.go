@@ -32,7 +32,7 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	base := a.getState()
 	request := &peerpb.SyncRequest{
 		ClusterId: base.ClusterId, Node: a.describeSelf(identity.NodeID), DiskId: identity.DiskID, ProcessId: a.processID,
-		KnownVersion: base.Version, Report: a.buildReport(), Consumers: a.listConsumerReports(), IsDelegated: isForwarder,
+		KnownVersion: base.Version, Report: a.buildReport(), IsDelegated: isForwarder,
 	}
 	sentAt := time.Now()
 	response, err := call[peerpb.SyncResponse](a.ctx, a.pool, address, syncTimeout, peerpb.Placement_Sync_FullMethodName, request)
@@ -49,7 +49,6 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	if response.IsRecorded {
 		a.lastSyncedAt.Store(&sentAt)
 		a.tokenLease.syncedAt.Store(&sentAt)
-		a.dropConsumerReports(request.Consumers)
 	}
 	for _, hint := range response.AddressHints {
 		a.addAddressHint(hint)
@@ -152,7 +151,6 @@ func (l *leader) recordHeartbeat(request *peerpb.SyncRequest, forwarderID uint32
 	if request.Report.GetHealthProblem() != "" && previous.report.GetHealthProblem() == "" {
 		wait.Notify(l.roundDue) // The node may be a relay.
 	}
-	l.recordConsumers(request.Consumers, now)
 	return previous
 }
 

@@ -174,7 +174,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		FS: n.fs, Directory: n.getPath(clusterDirectory),
 		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone, Release: config.Release,
 		JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, DialOptions: n.dialOptions,
-		GetLoad: n.getLoad, GetHeldBytes: n.getHeldBytes, OnFatal: n.fail, Logger: n.logger,
+		GetLoad: n.getLoad, GetHeldBytes: n.getHeldBytes, GetSlotVersion: n.getSlotVersion, OnFatal: n.fail, Logger: n.logger,
 	})
 	if err != nil {
 		return err

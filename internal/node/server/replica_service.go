@@ -9,7 +9,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
@@ -76,26 +75,6 @@ func (s *replicaService) WatchFrames(request *rootdiffv1.WatchFramesRequest, str
 		return err
 	}
 	return s.node.relay.ServeWatch(request, stream)
-}
-
-func (s *replicaService) ReportConsumer(ctx context.Context, report *rootdiffv1.ConsumerReport) (*rootdiffv1.ReportConsumerResponse, error) {
-	err := rpc.CheckClusterID(ctx, s.node.agent.GetTopology().GetClusterId())
-	if err != nil {
-		return nil, err
-	}
-	principal := auth.GetPrincipal(ctx)
-	// A client of 0.1.0 reports neither prefixes nor shards. Its instance is that of its credential's prefixes.
-	if len(report.Prefixes) == 0 && len(report.Shards) == 0 {
-		report.Prefixes = principal.Prefixes
-	}
-	// A report replaces the lag and the held range of the instance that report.Prefixes selects.
-	err = principal.CheckFilter(auth.Read, report.Prefixes)
-	if err != nil {
-		return nil, err
-	}
-	report.Name = principal.QualifyConsumerName(report.Name)
-	response := &rootdiffv1.ReportConsumerResponse{FormatVersion: s.node.agent.GetTopology().GetFormatVersion(), IsHeld: s.node.agent.CanCommitReport(report.Name)}
-	return response, s.node.agent.ReportConsumer(ctx, report)
 }
 
 // getServingReplica returns this node's replica of shardIndex if it may answer requests.

@@ -660,12 +660,8 @@ type ConsumerRecord struct {
 	Credential string `protobuf:"bytes,6,opt,name=credential,proto3" json:"credential,omitempty"`
 	// The last records of the instance's other reporters, oldest first.
 	OtherReporters []*ConsumerRecord `protobuf:"bytes,7,rep,name=other_reporters,json=otherReporters,proto3" json:"other_reporters,omitempty"`
-	// The lowest sum of the generations in any report of this reporter, or 0 if that is unknown.
-	MinGenerationSum uint64 `protobuf:"varint,8,opt,name=min_generation_sum,json=minGenerationSum,proto3" json:"min_generation_sum,omitempty"`
-	// Only later reports of this reporter have arrived, so it has replaced no predecessor.
-	LacksFirstReport bool `protobuf:"varint,9,opt,name=lacks_first_report,json=lacksFirstReport,proto3" json:"lacks_first_report,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConsumerRecord) Reset() {
@@ -745,20 +741,6 @@ func (x *ConsumerRecord) GetOtherReporters() []*ConsumerRecord {
 		return x.OtherReporters
 	}
 	return nil
-}
-
-func (x *ConsumerRecord) GetMinGenerationSum() uint64 {
-	if x != nil {
-		return x.MinGenerationSum
-	}
-	return 0
-}
-
-func (x *ConsumerRecord) GetLacksFirstReport() bool {
-	if x != nil {
-		return x.LacksFirstReport
-	}
-	return false
 }
 
 // GroupProgress is a group's confirmed cursor for one shard, before format version 4.
@@ -1814,7 +1796,6 @@ type SyncRequest struct {
 	DiskId       uint64                 `protobuf:"varint,3,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	ProcessId    uint64                 `protobuf:"varint,4,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	Report       *NodeReport            `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
-	Consumers    []*AgedConsumerReport  `protobuf:"bytes,6,rep,name=consumers,proto3" json:"consumers,omitempty"`
 	KnownVersion uint64                 `protobuf:"varint,7,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// True if the receiver should forward the heartbeat unless it leads.
 	IsDelegated   bool `protobuf:"varint,8,opt,name=is_delegated,json=isDelegated,proto3" json:"is_delegated,omitempty"`
@@ -1887,13 +1868,6 @@ func (x *SyncRequest) GetReport() *NodeReport {
 	return nil
 }
 
-func (x *SyncRequest) GetConsumers() []*AgedConsumerReport {
-	if x != nil {
-		return x.Consumers
-	}
-	return nil
-}
-
 func (x *SyncRequest) GetKnownVersion() uint64 {
 	if x != nil {
 		return x.KnownVersion
@@ -1906,157 +1880,6 @@ func (x *SyncRequest) GetIsDelegated() bool {
 		return x.IsDelegated
 	}
 	return false
-}
-
-type AgedConsumerReport struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Report *v1.ConsumerReport     `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	// How long the report waited in the sending node.
-	AgeMs int64 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	// See ConsumerRecord.credential.
-	Credential    string `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AgedConsumerReport) Reset() {
-	*x = AgedConsumerReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AgedConsumerReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AgedConsumerReport) ProtoMessage() {}
-
-func (x *AgedConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AgedConsumerReport.ProtoReflect.Descriptor instead.
-func (*AgedConsumerReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *AgedConsumerReport) GetReport() *v1.ConsumerReport {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *AgedConsumerReport) GetAgeMs() int64 {
-	if x != nil {
-		return x.AgeMs
-	}
-	return 0
-}
-
-func (x *AgedConsumerReport) GetCredential() string {
-	if x != nil {
-		return x.Credential
-	}
-	return ""
-}
-
-type CommitConsumerReportRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Report *AgedConsumerReport    `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	// The reports of the same reporter in the node's queue, oldest first.
-	QueuedReports []*AgedConsumerReport `protobuf:"bytes,2,rep,name=queued_reports,json=queuedReports,proto3" json:"queued_reports,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitConsumerReportRequest) Reset() {
-	*x = CommitConsumerReportRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitConsumerReportRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitConsumerReportRequest) ProtoMessage() {}
-
-func (x *CommitConsumerReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitConsumerReportRequest.ProtoReflect.Descriptor instead.
-func (*CommitConsumerReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *CommitConsumerReportRequest) GetReport() *AgedConsumerReport {
-	if x != nil {
-		return x.Report
-	}
-	return nil
-}
-
-func (x *CommitConsumerReportRequest) GetQueuedReports() []*AgedConsumerReport {
-	if x != nil {
-		return x.QueuedReports
-	}
-	return nil
-}
-
-type CommitConsumerReportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CommitConsumerReportResponse) Reset() {
-	*x = CommitConsumerReportResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CommitConsumerReportResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CommitConsumerReportResponse) ProtoMessage() {}
-
-func (x *CommitConsumerReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CommitConsumerReportResponse.ProtoReflect.Descriptor instead.
-func (*CommitConsumerReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 type SyncResponse struct {
@@ -2077,7 +1900,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +1912,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +1925,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -2155,7 +1978,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +1990,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2003,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -2231,7 +2054,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2066,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2079,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -2292,7 +2115,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2304,7 +2127,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2317,7 +2140,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -2353,7 +2176,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2188,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2201,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -2408,7 +2231,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2243,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2256,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -2487,7 +2310,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2322,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2335,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -2651,7 +2474,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2486,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2499,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2878,7 +2701,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
-	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xbf\x03\n" +
+	"\rto_generation\x18\x03 \x01(\x04R\ftoGeneration\"\xef\x02\n" +
 	"\x0eConsumerRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
@@ -2888,9 +2711,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"credential\x18\x06 \x01(\tR\n" +
 	"credential\x12I\n" +
-	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReporters\x12,\n" +
-	"\x12min_generation_sum\x18\b \x01(\x04R\x10minGenerationSum\x12,\n" +
-	"\x12lacks_first_report\x18\t \x01(\bR\x10lacksFirstReport\"\xe1\x03\n" +
+	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReportersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"\xe1\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
 	"\n" +
@@ -2991,7 +2813,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessIdJ\x04\b\x04\x10\x05\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\xd3\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\x95\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -2999,21 +2821,10 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\x04R\tprocessId\x124\n" +
-	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12B\n" +
-	"\tconsumers\x18\x06 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\tconsumers\x12#\n" +
+	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
-	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\t\x10\n" +
-	"\"\x80\x01\n" +
-	"\x12AgedConsumerReport\x123\n" +
-	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x03R\x05ageMs\x12\x1e\n" +
-	"\n" +
-	"credential\x18\x03 \x01(\tR\n" +
-	"credential\"\xa8\x01\n" +
-	"\x1bCommitConsumerReportRequest\x12<\n" +
-	"\x06report\x18\x01 \x01(\v2$.rootdiff.peer.v1.AgedConsumerReportR\x06report\x12K\n" +
-	"\x0equeued_reports\x18\x02 \x03(\v2$.rootdiff.peer.v1.AgedConsumerReportR\rqueuedReports\"\x1e\n" +
-	"\x1cCommitConsumerReportResponse\"\x9d\x02\n" +
+	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
+	"\"\x9d\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -3097,7 +2908,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
 	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate\x12!\n" +
 	"\fslot_version\x18\x1e \x01(\x04R\vslotVersion\x12'\n" +
-	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\x9d\x06\n" +
+	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xf4\x05\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
@@ -3105,8 +2916,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
 	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12l\n" +
 	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12Y\n" +
-	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12u\n" +
-	"\x14CommitConsumerReport\x12-.rootdiff.peer.v1.CommitConsumerReportRequest\x1a..rootdiff.peer.v1.CommitConsumerReportResponse\x12G\n" +
+	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12L\n" +
+	"\vUpdateSlots\x12\x1d.rootdiff.peer.v1.SlotRequest\x1a\x1e.rootdiff.peer.v1.SlotResponse\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
@@ -3122,137 +2933,132 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
-	(*ClusterState)(nil),                 // 0: rootdiff.peer.v1.ClusterState
-	(*NodeRecord)(nil),                   // 1: rootdiff.peer.v1.NodeRecord
-	(*PlacementRecord)(nil),              // 2: rootdiff.peer.v1.PlacementRecord
-	(*TokenSet)(nil),                     // 3: rootdiff.peer.v1.TokenSet
-	(*TokenRecord)(nil),                  // 4: rootdiff.peer.v1.TokenRecord
-	(*HoldSet)(nil),                      // 5: rootdiff.peer.v1.HoldSet
-	(*HoldRecord)(nil),                   // 6: rootdiff.peer.v1.HoldRecord
-	(*HeldRange)(nil),                    // 7: rootdiff.peer.v1.HeldRange
-	(*ConsumerRecord)(nil),               // 8: rootdiff.peer.v1.ConsumerRecord
-	(*GroupProgress)(nil),                // 9: rootdiff.peer.v1.GroupProgress
-	(*GroupUpdate)(nil),                  // 10: rootdiff.peer.v1.GroupUpdate
-	(*FormerLease)(nil),                  // 11: rootdiff.peer.v1.FormerLease
-	(*GroupHeartbeats)(nil),              // 12: rootdiff.peer.v1.GroupHeartbeats
-	(*GroupAssignments)(nil),             // 13: rootdiff.peer.v1.GroupAssignments
-	(*GroupResult)(nil),                  // 14: rootdiff.peer.v1.GroupResult
-	(*MetadataEntry)(nil),                // 15: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),             // 16: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),               // 17: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                   // 18: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),              // 19: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),             // 20: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),                  // 21: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),                 // 22: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),                  // 23: rootdiff.peer.v1.SyncRequest
-	(*AgedConsumerReport)(nil),           // 24: rootdiff.peer.v1.AgedConsumerReport
-	(*CommitConsumerReportRequest)(nil),  // 25: rootdiff.peer.v1.CommitConsumerReportRequest
-	(*CommitConsumerReportResponse)(nil), // 26: rootdiff.peer.v1.CommitConsumerReportResponse
-	(*SyncResponse)(nil),                 // 27: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),     // 28: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil),    // 29: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),            // 30: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),           // 31: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),                  // 32: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                   // 33: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),                // 34: rootdiff.peer.v1.ReplicaReport
-	nil,                                  // 35: rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	nil,                                  // 36: rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	(*v1.ClusterConfig)(nil),             // 37: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                      // 38: rootdiff.v1.Node
-	(v1.NodeState)(0),                    // 39: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),            // 40: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                     // 41: rootdiff.v1.Token
-	(*OpenSlot)(nil),                     // 42: rootdiff.peer.v1.OpenSlot
-	(*v1.ConsumerReport)(nil),            // 43: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),            // 44: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),           // 45: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                     // 46: rootdiff.v1.Error
-	(*GroupChange)(nil),                  // 47: rootdiff.peer.v1.GroupChange
-	(*SlotRecord)(nil),                   // 48: rootdiff.peer.v1.SlotRecord
-	(*SlotRecordKey)(nil),                // 49: rootdiff.peer.v1.SlotRecordKey
-	(*GroupRecord)(nil),                  // 50: rootdiff.peer.v1.GroupRecord
-	(*v1.ConfirmDiskResponse)(nil),       // 51: rootdiff.v1.ConfirmDiskResponse
+	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
+	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
+	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v1.PlacementRecord
+	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
+	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
+	(*HoldSet)(nil),                   // 5: rootdiff.peer.v1.HoldSet
+	(*HoldRecord)(nil),                // 6: rootdiff.peer.v1.HoldRecord
+	(*HeldRange)(nil),                 // 7: rootdiff.peer.v1.HeldRange
+	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v1.ConsumerRecord
+	(*GroupProgress)(nil),             // 9: rootdiff.peer.v1.GroupProgress
+	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v1.GroupUpdate
+	(*FormerLease)(nil),               // 11: rootdiff.peer.v1.FormerLease
+	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v1.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v1.GroupAssignments
+	(*GroupResult)(nil),               // 14: rootdiff.peer.v1.GroupResult
+	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v1.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v1.MetadataSnapshot
+	(*MembershipFile)(nil),            // 17: rootdiff.peer.v1.MembershipFile
+	(*NodeTarget)(nil),                // 18: rootdiff.peer.v1.NodeTarget
+	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v1.IdentifyResponse
+	(*JoinRequest)(nil),               // 21: rootdiff.peer.v1.JoinRequest
+	(*JoinResponse)(nil),              // 22: rootdiff.peer.v1.JoinResponse
+	(*SyncRequest)(nil),               // 23: rootdiff.peer.v1.SyncRequest
+	(*SyncResponse)(nil),              // 24: rootdiff.peer.v1.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 25: rootdiff.peer.v1.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 26: rootdiff.peer.v1.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 27: rootdiff.peer.v1.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 28: rootdiff.peer.v1.FetchStateResponse
+	(*AddressHint)(nil),               // 29: rootdiff.peer.v1.AddressHint
+	(*NodeReport)(nil),                // 30: rootdiff.peer.v1.NodeReport
+	(*ReplicaReport)(nil),             // 31: rootdiff.peer.v1.ReplicaReport
+	nil,                               // 32: rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	nil,                               // 33: rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),          // 34: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 35: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 36: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 37: rootdiff.v1.ShardPlacement
+	(*v1.Token)(nil),                  // 38: rootdiff.v1.Token
+	(*OpenSlot)(nil),                  // 39: rootdiff.peer.v1.OpenSlot
+	(*v1.ConsumerReport)(nil),         // 40: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 41: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 42: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 43: rootdiff.v1.Error
+	(*GroupChange)(nil),               // 44: rootdiff.peer.v1.GroupChange
+	(*SlotRecord)(nil),                // 45: rootdiff.peer.v1.SlotRecord
+	(*SlotRecordKey)(nil),             // 46: rootdiff.peer.v1.SlotRecordKey
+	(*GroupRecord)(nil),               // 47: rootdiff.peer.v1.GroupRecord
+	(*SlotRequest)(nil),               // 48: rootdiff.peer.v1.SlotRequest
+	(*SlotResponse)(nil),              // 49: rootdiff.peer.v1.SlotResponse
+	(*v1.ConfirmDiskResponse)(nil),    // 50: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	37, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	34, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
 	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
 	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
 	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
 	5,  // 5: rootdiff.peer.v1.ClusterState.holds:type_name -> rootdiff.peer.v1.HoldSet
-	38, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	39, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	35, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
+	36, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 8: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	40, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	37, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
 	4,  // 10: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	41, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
+	38, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
 	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
 	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
-	42, // 14: rootdiff.peer.v1.HoldRecord.open_slots:type_name -> rootdiff.peer.v1.OpenSlot
-	43, // 15: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	39, // 14: rootdiff.peer.v1.HoldRecord.open_slots:type_name -> rootdiff.peer.v1.OpenSlot
+	40, // 15: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
 	9,  // 16: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
 	8,  // 17: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
 	11, // 18: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	35, // 19: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	44, // 20: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	32, // 19: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
+	41, // 20: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
 	14, // 21: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	45, // 22: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	46, // 23: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
+	42, // 22: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	43, // 23: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
 	0,  // 24: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
 	8,  // 25: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	43, // 26: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	40, // 26: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
 	10, // 27: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
-	47, // 28: rootdiff.peer.v1.MetadataEntry.group_changes:type_name -> rootdiff.peer.v1.GroupChange
-	48, // 29: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	49, // 30: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
+	44, // 28: rootdiff.peer.v1.MetadataEntry.group_changes:type_name -> rootdiff.peer.v1.GroupChange
+	45, // 29: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	46, // 30: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
 	0,  // 31: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
 	8,  // 32: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	48, // 33: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	50, // 34: rootdiff.peer.v1.MetadataSnapshot.groups:type_name -> rootdiff.peer.v1.GroupRecord
+	45, // 33: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
+	47, // 34: rootdiff.peer.v1.MetadataSnapshot.groups:type_name -> rootdiff.peer.v1.GroupRecord
 	0,  // 35: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 36: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
+	35, // 36: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
 	0,  // 37: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	38, // 38: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	33, // 39: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	24, // 40: rootdiff.peer.v1.SyncRequest.consumers:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	43, // 41: rootdiff.peer.v1.AgedConsumerReport.report:type_name -> rootdiff.v1.ConsumerReport
-	24, // 42: rootdiff.peer.v1.CommitConsumerReportRequest.report:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	24, // 43: rootdiff.peer.v1.CommitConsumerReportRequest.queued_reports:type_name -> rootdiff.peer.v1.AgedConsumerReport
-	0,  // 44: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	32, // 45: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 46: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 47: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 48: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	34, // 49: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	36, // 50: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 51: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 52: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 53: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 54: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	30, // 55: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	28, // 56: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 57: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	25, // 58: rootdiff.peer.v1.Placement.CommitConsumerReport:input_type -> rootdiff.peer.v1.CommitConsumerReportRequest
-	18, // 59: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 60: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 61: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 62: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	27, // 63: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	31, // 64: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	29, // 65: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 66: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	26, // 67: rootdiff.peer.v1.Placement.CommitConsumerReport:output_type -> rootdiff.peer.v1.CommitConsumerReportResponse
-	33, // 68: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	51, // 69: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	61, // [61:70] is the sub-list for method output_type
-	52, // [52:61] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	35, // 38: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
+	30, // 39: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
+	0,  // 40: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	29, // 41: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
+	23, // 42: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
+	0,  // 43: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	0,  // 44: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
+	31, // 45: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
+	33, // 46: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	9,  // 47: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
+	19, // 48: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
+	21, // 49: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
+	23, // 50: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
+	27, // 51: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
+	25, // 52: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
+	12, // 53: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
+	48, // 54: rootdiff.peer.v1.Placement.UpdateSlots:input_type -> rootdiff.peer.v1.SlotRequest
+	18, // 55: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
+	18, // 56: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
+	20, // 57: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
+	22, // 58: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
+	24, // 59: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
+	28, // 60: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
+	26, // 61: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
+	13, // 62: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
+	49, // 63: rootdiff.peer.v1.Placement.UpdateSlots:output_type -> rootdiff.peer.v1.SlotResponse
+	30, // 64: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
+	50, // 65: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	57, // [57:66] is the sub-list for method output_type
+	48, // [48:57] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3264,15 +3070,15 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	file_internal_protocol_peerpb_group_proto_init()
 	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

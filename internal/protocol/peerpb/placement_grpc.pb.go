@@ -20,15 +20,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Placement_Identify_FullMethodName             = "/rootdiff.peer.v1.Placement/Identify"
-	Placement_Join_FullMethodName                 = "/rootdiff.peer.v1.Placement/Join"
-	Placement_Sync_FullMethodName                 = "/rootdiff.peer.v1.Placement/Sync"
-	Placement_FetchState_FullMethodName           = "/rootdiff.peer.v1.Placement/FetchState"
-	Placement_ForwardHeartbeats_FullMethodName    = "/rootdiff.peer.v1.Placement/ForwardHeartbeats"
-	Placement_CoordinateGroups_FullMethodName     = "/rootdiff.peer.v1.Placement/CoordinateGroups"
-	Placement_CommitConsumerReport_FullMethodName = "/rootdiff.peer.v1.Placement/CommitConsumerReport"
-	Placement_GetReport_FullMethodName            = "/rootdiff.peer.v1.Placement/GetReport"
-	Placement_ConfirmDisk_FullMethodName          = "/rootdiff.peer.v1.Placement/ConfirmDisk"
+	Placement_Identify_FullMethodName          = "/rootdiff.peer.v1.Placement/Identify"
+	Placement_Join_FullMethodName              = "/rootdiff.peer.v1.Placement/Join"
+	Placement_Sync_FullMethodName              = "/rootdiff.peer.v1.Placement/Sync"
+	Placement_FetchState_FullMethodName        = "/rootdiff.peer.v1.Placement/FetchState"
+	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v1.Placement/ForwardHeartbeats"
+	Placement_CoordinateGroups_FullMethodName  = "/rootdiff.peer.v1.Placement/CoordinateGroups"
+	Placement_UpdateSlots_FullMethodName       = "/rootdiff.peer.v1.Placement/UpdateSlots"
+	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v1.Placement/GetReport"
+	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v1.Placement/ConfirmDisk"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -51,8 +51,8 @@ type PlacementClient interface {
 	ForwardHeartbeats(ctx context.Context, in *ForwardHeartbeatsRequest, opts ...grpc.CallOption) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error)
-	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to.
-	CommitConsumerReport(ctx context.Context, in *CommitConsumerReportRequest, opts ...grpc.CallOption) (*CommitConsumerReportResponse, error)
+	// UpdateSlots passes a consumer's report, or the reopening of a slot, to the metadata leader.
+	UpdateSlots(ctx context.Context, in *SlotRequest, opts ...grpc.CallOption) (*SlotResponse, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
 }
@@ -125,10 +125,10 @@ func (c *placementClient) CoordinateGroups(ctx context.Context, in *GroupHeartbe
 	return out, nil
 }
 
-func (c *placementClient) CommitConsumerReport(ctx context.Context, in *CommitConsumerReportRequest, opts ...grpc.CallOption) (*CommitConsumerReportResponse, error) {
+func (c *placementClient) UpdateSlots(ctx context.Context, in *SlotRequest, opts ...grpc.CallOption) (*SlotResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CommitConsumerReportResponse)
-	err := c.cc.Invoke(ctx, Placement_CommitConsumerReport_FullMethodName, in, out, cOpts...)
+	out := new(SlotResponse)
+	err := c.cc.Invoke(ctx, Placement_UpdateSlots_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -175,8 +175,8 @@ type PlacementServer interface {
 	ForwardHeartbeats(context.Context, *ForwardHeartbeatsRequest) (*ForwardHeartbeatsResponse, error)
 	// CoordinateGroups passes the heartbeats of consumer group members to the metadata leader.
 	CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error)
-	// CommitConsumerReport returns once the metadata leader has replicated the run that a report belongs to.
-	CommitConsumerReport(context.Context, *CommitConsumerReportRequest) (*CommitConsumerReportResponse, error)
+	// UpdateSlots passes a consumer's report, or the reopening of a slot, to the metadata leader.
+	UpdateSlots(context.Context, *SlotRequest) (*SlotResponse, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
 	mustEmbedUnimplementedPlacementServer()
@@ -207,8 +207,8 @@ func (UnimplementedPlacementServer) ForwardHeartbeats(context.Context, *ForwardH
 func (UnimplementedPlacementServer) CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error) {
 	return nil, status.Error(codes.Unimplemented, "method CoordinateGroups not implemented")
 }
-func (UnimplementedPlacementServer) CommitConsumerReport(context.Context, *CommitConsumerReportRequest) (*CommitConsumerReportResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CommitConsumerReport not implemented")
+func (UnimplementedPlacementServer) UpdateSlots(context.Context, *SlotRequest) (*SlotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateSlots not implemented")
 }
 func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
@@ -345,20 +345,20 @@ func _Placement_CoordinateGroups_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Placement_CommitConsumerReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CommitConsumerReportRequest)
+func _Placement_UpdateSlots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SlotRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(PlacementServer).CommitConsumerReport(ctx, in)
+		return srv.(PlacementServer).UpdateSlots(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Placement_CommitConsumerReport_FullMethodName,
+		FullMethod: Placement_UpdateSlots_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PlacementServer).CommitConsumerReport(ctx, req.(*CommitConsumerReportRequest))
+		return srv.(PlacementServer).UpdateSlots(ctx, req.(*SlotRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -431,8 +431,8 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Placement_CoordinateGroups_Handler,
 		},
 		{
-			MethodName: "CommitConsumerReport",
-			Handler:    _Placement_CommitConsumerReport_Handler,
+			MethodName: "UpdateSlots",
+			Handler:    _Placement_UpdateSlots_Handler,
 		},
 		{
 			MethodName: "GetReport",

@@ -6,6 +6,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"time"
+)
+
+const (
+	// ConsumerReportInterval is the time between two reports of a named consumer.
+	ConsumerReportInterval = 5 * time.Second
+	// SlotRequestTimeout bounds a client's report, or reopening of a slot, on one node. The node waits for the metadata leader for 3/4 of it.
+	SlotRequestTimeout = time.Second
 )
 
 // SlotID names one store of cursors of a named consumer or a group. The cursors carry it, and so does each read from them.

@@ -1,4 +1,4 @@
-package placement
+package registry
 
 import (
 	"math/rand/v2"
