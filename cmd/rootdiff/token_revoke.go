@@ -61,7 +61,8 @@ func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
 }
 
 // awaitRevocation returns the latest status within timeout, and the error that ended the wait, if any.
-func awaitRevocation(ctx context.Context, global *globalFlags, status *rootdiffv1.RevokeTokenResponse, timeout time.Duration) (*rootdiffv1.RevokeTokenResponse, error) {
+func awaitRevocation(ctx context.Context, global *globalFlags, status *rootdiffv1.RevokeTokenResponse,
+	timeout time.Duration) (*rootdiffv1.RevokeTokenResponse, error) {
 	if status.IsCertain || timeout <= 0 {
 		return status, nil
 	}

@@ -74,7 +74,8 @@ type replica struct {
 func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	r := &replica{
 		worker: w, slot: slot, replicaRecord: record, log: w.host.config.Log.GetGroup(slot.id),
-		logger: w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)), recovery: recovery.NewMachine(record.id, record.recoveryRecord, w.random),
+		logger:   w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)),
+		recovery: recovery.NewMachine(record.id, record.recoveryRecord, w.random),
 	}
 	r.group = &Group{id: slot.id, worker: w, replica: r}
 	r.group.configuration.Store(record.configuration)

@@ -107,7 +107,8 @@ func (log *Log) recoverState() error {
 		log.diskState = Current
 	case log.config.IsSoleCopy && marker != log.lastFrame && marker.lineage == log.lastFrame.lineage && marker.header.sequence >= log.lastFrame.header.sequence:
 		return fmt.Errorf("%w: the log ends at frame %d, and lacks frame %d of the sync marker. No other replica has the later writes. "+
-			"Attach the current data directory, or accept their loss by deleting %s and confirming the disk", ErrRolledBack, log.lastFrame.header.sequence, marker.header.sequence, log.config.MarkerPath)
+			"Attach the current data directory, or accept their loss by deleting %s and confirming the disk",
+			ErrRolledBack, log.lastFrame.header.sequence, marker.header.sequence, log.config.MarkerPath)
 	default:
 		log.diskState = PossiblyOld
 	}
