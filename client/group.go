@@ -87,7 +87,7 @@ func (c *Client) RecordRestore(ctx context.Context, shardCounts []uint32) error 
 		return err
 	}
 	return cluster.retryGroupCall(ctx, func(address *string) *Error {
-		_, err := callGroups(ctx, cluster, address, rootdiffv1.GroupsClient.RecordRestore, &rootdiffv1.RecordRestoreRequest{ShardCounts: shardCounts})
+		_, err := callGroups(ctx, cluster, address, rootdiffv1.RoutedGroupsClient.RecordRestore, &rootdiffv1.RecordRestoreRequest{ShardCounts: shardCounts})
 		return err
 	})
 }
@@ -96,7 +96,7 @@ func (c *cluster) confirmCursors(ctx context.Context, request *rootdiffv1.Confir
 	ctx, cancel := c.client.withTimeout(ctx)
 	defer cancel()
 	return c.retryGroupCall(ctx, func(address *string) *Error {
-		_, err := callGroups(ctx, c, address, rootdiffv1.GroupsClient.ConfirmCursors, request)
+		_, err := callGroups(ctx, c, address, rootdiffv1.RoutedGroupsClient.ConfirmCursors, request)
 		return err
 	})
 }
@@ -125,9 +125,9 @@ func isFinalRefusal(err *Error) bool {
 }
 
 // callGroups makes one call to the node at *address, or to a relay if that is empty. After a failure
-// *address names another node. method is a method expression of rootdiffv1.GroupsClient.
+// *address names another node. method is a method expression of rootdiffv1.RoutedGroupsClient.
 func callGroups[Request, Response any](ctx context.Context, c *cluster, address *string,
-	method func(rootdiffv1.GroupsClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request) (*Response, *Error) {
+	method func(rootdiffv1.RoutedGroupsClient, context.Context, Request, ...grpc.CallOption) (*Response, error), request Request) (*Response, *Error) {
 	if *address == "" {
 		*address = c.routing.Load().drawGroupAddress("")
 	}
@@ -137,7 +137,7 @@ func callGroups[Request, Response any](ctx context.Context, c *cluster, address 
 	}
 	callContext, cancel := context.WithTimeout(rpc.WithClusterID(ctx, c.id[:]), wire.GroupHeartbeatTimeout)
 	defer cancel()
-	response, err := method(rootdiffv1.NewGroupsClient(connection), callContext, request)
+	response, err := method(rootdiffv1.NewRoutedGroupsClient(connection), callContext, request)
 	if err == nil {
 		return response, nil
 	}

@@ -152,7 +152,7 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 }
 
 func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
-	return callGroups(ctx, m.cluster, address, rootdiffv1.GroupsClient.RenewMembership, heartbeat)
+	return callGroups(ctx, m.cluster, address, rootdiffv1.RoutedGroupsClient.RenewMembership, heartbeat)
 }
 
 func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {

@@ -63,7 +63,7 @@ func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
 			if node.HealthProblem != "" {
 				health = "unhealthy"
 			}
-			format = strconv.Itoa(int(max(node.SupportedFormatVersion, 1)))
+			format = strconv.Itoa(int(node.SupportedFormatVersion))
 		}
 		var roles []string
 		if node.IsMetadataVoter {

@@ -61,7 +61,7 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 		}
 	}
 	fmt.Fprintf(output, "Cluster:\t%s, %s\n", status.ClusterId, health)
-	fmt.Fprintf(output, "Settings:\t%s, format version %d\n", formatClusterConfig(status.Config), max(status.FormatVersion, 1))
+	fmt.Fprintf(output, "Settings:\t%s, format version %d\n", formatClusterConfig(status.Config), status.FormatVersion)
 	fmt.Fprintf(output, "Data:\t%d keys, %s on disk per copy\n", status.KeyCount, humanize.IBytes(status.DiskBytes))
 	fmt.Fprintf(output, "Nodes:\t%d live, %d down\n", len(status.Nodes)-downCount, downCount)
 	fmt.Fprintf(output, "Shards:\t%d without a leader, %d under-replicated, %d moving\n",

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,13 +29,6 @@ func makeFilter(prefixBytes int) (prefixes [][]byte) {
 	return prefixes
 }
 
-func (f *fixture) waitForFormatVersion3() {
-	require.Eventually(f.t, func() bool {
-		topology, err := f.client.GetTopology(f.ctx)
-		return err == nil && topology.FormatVersion >= wire.FormatVersion3
-	}, waitTimeout, 20*time.Millisecond)
-}
-
 // The connection has gRPC's default limit of 4 MiB per message.
 func TestFollowWithTheLongestFilterAndChangeFitsInAMessage(t *testing.T) {
 	for name, request := range map[string]*rootdiffv1.FollowRequest{
@@ -46,7 +38,6 @@ func TestFollowWithTheLongestFilterAndChangeFitsInAMessage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 1)
-			f.waitForFormatVersion3()
 			var cursor string
 			for round, character := range []byte("abc") {
 				_, err := f.client.Put(f.ctx, append(slices.Clone(request.Prefixes[0]), make([]byte, wire.MaxKeyBytes-len(request.Prefixes[0]))...), bytes.Repeat([]byte{character}, wire.MaxValueBytes))
@@ -94,7 +85,6 @@ func TestGroupMembersAreChargedForTheirOwnShardsOnly(t *testing.T) {
 
 func TestCursorOfRangesHashesALongFilter(t *testing.T) {
 	f := newFixture(t, 1)
-	f.waitForFormatVersion3()
 	stream, err := rootdiffv1.NewStoreClient(f.connection).ReadRanges(f.ctx, &rootdiffv1.ReadRangesRequest{Prefixes: makeFilter(100), Ranges: []*rootdiffv1.KeyRange{{}}})
 	require.NoError(t, err)
 	response, err := stream.Recv()
@@ -105,7 +95,6 @@ func TestCursorOfRangesHashesALongFilter(t *testing.T) {
 
 func TestCursorOfALongFilterAllowsOnlyNarrowerFilters(t *testing.T) {
 	f, filter := newFixture(t, 1), makeFilter(100)
-	f.waitForFormatVersion3()
 	var cursor client.Cursor
 	require.NoError(t, f.client.Diff(f.ctx, client.DiffOptions{Prefixes: filter}, func(page client.Page) error {
 		cursor = page.Cursor
@@ -137,7 +126,6 @@ func TestCursorOfALongFilterAllowsOnlyNarrowerFilters(t *testing.T) {
 func TestFollowOfTheLongestFilterHoldsWhatItIsCharged(t *testing.T) {
 	const shardCount = 128
 	f := newFixture(t, shardCount)
-	f.waitForFormatVersion3()
 	readLiveHeapBytes := func() int { return f.readNumber("/debug/pprof/heap?gc=1&debug=1", "# HeapAlloc =") }
 	initialBytes := readLiveHeapBytes()
 	stream, err := rootdiffv1.NewStoreClient(f.connection).Follow(f.ctx, &rootdiffv1.FollowRequest{Prefixes: makeFilter(wire.MaxKeyBytes)})
@@ -154,7 +142,6 @@ func TestFollowOfTheLongestFilterHoldsWhatItIsCharged(t *testing.T) {
 func TestRequestsWithTheLongestFilterStayWithinTheMemoryLimit(t *testing.T) {
 	const callerCount = 200
 	f, filter := newFixture(t, 4), makeFilter(wire.MaxKeyBytes)
-	f.waitForFormatVersion3()
 	form := url.Values{}
 	for _, prefix := range filter {
 		form.Add("prefix", string(prefix))

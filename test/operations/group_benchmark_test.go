@@ -41,7 +41,7 @@ func (m *benchmarkMember) kill() {
 
 func (m *benchmarkMember) run(ctx context.Context, b *testing.B, endpoints []string) {
 	dropWhenKilled := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if m.isKilled.Load() && method == v1.Groups_RenewMembership_FullMethodName {
+		if m.isKilled.Load() && method == v1.RoutedGroups_RenewMembership_FullMethodName {
 			return client.ErrInvalidArgument // It is not retried.
 		}
 		return invoke(ctx, method, request, response, connection, options...)

@@ -307,6 +307,11 @@ func (f *rightsFixture) testGRPC(t *testing.T) {
 		connections[name] = f.nodes[1].dial(t, sender)
 	}
 	methods, cases := listMethods(t, connections["certificate"]), f.listGRPCCases()
+	for _, c := range cases {
+		if name, isGroupCall := strings.CutPrefix(c.method, "/"+v1.Groups_ServiceDesc.ServiceName); isGroupCall {
+			cases = append(cases, grpcCase{"/" + v1.RoutedGroups_ServiceDesc.ServiceName + name, c.request, c.allowed})
+		}
+	}
 	peerMethodCount := 0
 	for method, descriptor := range methods {
 		if strings.HasPrefix(method, "/rootdiff.peer.") {

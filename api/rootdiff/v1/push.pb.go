@@ -242,9 +242,7 @@ const file_api_rootdiff_v1_push_proto_rawDesc = "" +
 	"\vslot_number\x18\x1f \x01(\x06R\n" +
 	"slotNumber\" \n" +
 	"\x06Pushes\x12\x16\n" +
-	"\x06pushes\x18\x01 \x01(\fR\x06pushes2I\n" +
-	"\x04Push\x12A\n" +
-	"\vPushChanges\x12\x19.rootdiff.v1.PushRequests\x1a\x13.rootdiff.v1.Pushes(\x010\x01BBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\x06pushes\x18\x01 \x01(\fR\x06pushesBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_push_proto_rawDescOnce sync.Once
@@ -268,10 +266,8 @@ var file_api_rootdiff_v1_push_proto_goTypes = []any{
 var file_api_rootdiff_v1_push_proto_depIdxs = []int32{
 	1, // 0: rootdiff.v1.PushRequests.subscriptions:type_name -> rootdiff.v1.PushSubscription
 	3, // 1: rootdiff.v1.PushSubscription.from:type_name -> rootdiff.v1.Root
-	0, // 2: rootdiff.v1.Push.PushChanges:input_type -> rootdiff.v1.PushRequests
-	2, // 3: rootdiff.v1.Push.PushChanges:output_type -> rootdiff.v1.Pushes
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -291,7 +287,7 @@ func file_api_rootdiff_v1_push_proto_init() {
 			NumEnums:      0,
 			NumMessages:   3,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_api_rootdiff_v1_push_proto_goTypes,
 		DependencyIndexes: file_api_rootdiff_v1_push_proto_depIdxs,

@@ -2161,14 +2161,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"slotNumber\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\"-\n" +
 	"\x12ReopenSlotResponse\x12\x17\n" +
-	"\ais_open\x18\x01 \x01(\bR\x06isOpen2\xf8\x02\n" +
-	"\aReplica\x12E\n" +
-	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
-	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +
-	"\vWatchFrames\x12\x1f.rootdiff.v1.WatchFramesRequest\x1a\x12.rootdiff.v1.Frame0\x01\x12R\n" +
-	"\x0eReportConsumer\x12\x1b.rootdiff.v1.ConsumerReport\x1a#.rootdiff.v1.ReportConsumerResponse\x12M\n" +
-	"\n" +
-	"ReopenSlot\x12\x1e.rootdiff.v1.ReopenSlotRequest\x1a\x1f.rootdiff.v1.ReopenSlotResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\ais_open\x18\x01 \x01(\bR\x06isOpenBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_replica_proto_rawDescOnce sync.Once
@@ -2228,18 +2221,8 @@ var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	6,  // 17: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
 	7,  // 18: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
 	7,  // 19: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
-	0,  // 20: rootdiff.v1.Replica.GetTopology:input_type -> rootdiff.v1.GetTopologyRequest
-	4,  // 21: rootdiff.v1.Replica.Exchange:input_type -> rootdiff.v1.Requests
-	16, // 22: rootdiff.v1.Replica.WatchFrames:input_type -> rootdiff.v1.WatchFramesRequest
-	18, // 23: rootdiff.v1.Replica.ReportConsumer:input_type -> rootdiff.v1.ConsumerReport
-	20, // 24: rootdiff.v1.Replica.ReopenSlot:input_type -> rootdiff.v1.ReopenSlotRequest
-	1,  // 25: rootdiff.v1.Replica.GetTopology:output_type -> rootdiff.v1.Topology
-	5,  // 26: rootdiff.v1.Replica.Exchange:output_type -> rootdiff.v1.Responses
-	17, // 27: rootdiff.v1.Replica.WatchFrames:output_type -> rootdiff.v1.Frame
-	19, // 28: rootdiff.v1.Replica.ReportConsumer:output_type -> rootdiff.v1.ReportConsumerResponse
-	21, // 29: rootdiff.v1.Replica.ReopenSlot:output_type -> rootdiff.v1.ReopenSlotResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -2258,7 +2241,7 @@ func file_api_rootdiff_v1_replica_proto_init() {
 			NumEnums:      0,
 			NumMessages:   22,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_api_rootdiff_v1_replica_proto_goTypes,
 		DependencyIndexes: file_api_rootdiff_v1_replica_proto_depIdxs,

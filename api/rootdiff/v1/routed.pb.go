@@ -5,6 +5,8 @@
 // source: api/rootdiff/v1/routed.proto
 
 // The services of the Go client and the command line. Other clients use Store, Groups and Admin.
+// A call names its cluster, in hexadecimal, in the metadata entry "rootdiff-cluster", and its protocol version in
+// "rootdiff-protocol". A node refuses another cluster with the code unavailable, and another version with invalid_argument.
 
 package rootdiffv1
 
@@ -117,12 +119,25 @@ var File_api_rootdiff_v1_routed_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_routed_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/rootdiff/v1/routed.proto\x12\x12rootdiff.routed.v1\"\x18\n" +
+	"\x1capi/rootdiff/v1/routed.proto\x12\x12rootdiff.routed.v1\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1aapi/rootdiff/v1/push.proto\x1a\x1dapi/rootdiff/v1/replica.proto\"\x18\n" +
 	"\x16IdentifyClusterRequest\"_\n" +
 	"\x17IdentifyClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
-	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses2w\n" +
+	"\x0enode_addresses\x18\x02 \x03(\tR\rnodeAddresses2\xf8\x02\n" +
+	"\aReplica\x12E\n" +
+	"\vGetTopology\x12\x1f.rootdiff.v1.GetTopologyRequest\x1a\x15.rootdiff.v1.Topology\x12=\n" +
+	"\bExchange\x12\x15.rootdiff.v1.Requests\x1a\x16.rootdiff.v1.Responses(\x010\x01\x12D\n" +
+	"\vWatchFrames\x12\x1f.rootdiff.v1.WatchFramesRequest\x1a\x12.rootdiff.v1.Frame0\x01\x12R\n" +
+	"\x0eReportConsumer\x12\x1b.rootdiff.v1.ConsumerReport\x1a#.rootdiff.v1.ReportConsumerResponse\x12M\n" +
+	"\n" +
+	"ReopenSlot\x12\x1e.rootdiff.v1.ReopenSlotRequest\x1a\x1f.rootdiff.v1.ReopenSlotResponse2I\n" +
+	"\x04Push\x12A\n" +
+	"\vPushChanges\x12\x19.rootdiff.v1.PushRequests\x1a\x13.rootdiff.v1.Pushes(\x010\x012\x8f\x02\n" +
+	"\fRoutedGroups\x12Y\n" +
+	"\x0eConfirmCursors\x12\".rootdiff.v1.ConfirmCursorsRequest\x1a#.rootdiff.v1.ConfirmCursorsResponse\x12L\n" +
+	"\x0fRenewMembership\x12\x1b.rootdiff.v1.GroupHeartbeat\x1a\x1c.rootdiff.v1.GroupAssignment\x12V\n" +
+	"\rRecordRestore\x12!.rootdiff.v1.RecordRestoreRequest\x1a\".rootdiff.v1.RecordRestoreResponse2w\n" +
 	"\tDiscovery\x12j\n" +
 	"\x0fIdentifyCluster\x12*.rootdiff.routed.v1.IdentifyClusterRequest\x1a+.rootdiff.routed.v1.IdentifyClusterResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
@@ -142,15 +157,51 @@ var file_api_rootdiff_v1_routed_proto_msgTypes = make([]protoimpl.MessageInfo, 2
 var file_api_rootdiff_v1_routed_proto_goTypes = []any{
 	(*IdentifyClusterRequest)(nil),  // 0: rootdiff.routed.v1.IdentifyClusterRequest
 	(*IdentifyClusterResponse)(nil), // 1: rootdiff.routed.v1.IdentifyClusterResponse
+	(*GetTopologyRequest)(nil),      // 2: rootdiff.v1.GetTopologyRequest
+	(*Requests)(nil),                // 3: rootdiff.v1.Requests
+	(*WatchFramesRequest)(nil),      // 4: rootdiff.v1.WatchFramesRequest
+	(*ConsumerReport)(nil),          // 5: rootdiff.v1.ConsumerReport
+	(*ReopenSlotRequest)(nil),       // 6: rootdiff.v1.ReopenSlotRequest
+	(*PushRequests)(nil),            // 7: rootdiff.v1.PushRequests
+	(*ConfirmCursorsRequest)(nil),   // 8: rootdiff.v1.ConfirmCursorsRequest
+	(*GroupHeartbeat)(nil),          // 9: rootdiff.v1.GroupHeartbeat
+	(*RecordRestoreRequest)(nil),    // 10: rootdiff.v1.RecordRestoreRequest
+	(*Topology)(nil),                // 11: rootdiff.v1.Topology
+	(*Responses)(nil),               // 12: rootdiff.v1.Responses
+	(*Frame)(nil),                   // 13: rootdiff.v1.Frame
+	(*ReportConsumerResponse)(nil),  // 14: rootdiff.v1.ReportConsumerResponse
+	(*ReopenSlotResponse)(nil),      // 15: rootdiff.v1.ReopenSlotResponse
+	(*Pushes)(nil),                  // 16: rootdiff.v1.Pushes
+	(*ConfirmCursorsResponse)(nil),  // 17: rootdiff.v1.ConfirmCursorsResponse
+	(*GroupAssignment)(nil),         // 18: rootdiff.v1.GroupAssignment
+	(*RecordRestoreResponse)(nil),   // 19: rootdiff.v1.RecordRestoreResponse
 }
 var file_api_rootdiff_v1_routed_proto_depIdxs = []int32{
-	0, // 0: rootdiff.routed.v1.Discovery.IdentifyCluster:input_type -> rootdiff.routed.v1.IdentifyClusterRequest
-	1, // 1: rootdiff.routed.v1.Discovery.IdentifyCluster:output_type -> rootdiff.routed.v1.IdentifyClusterResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2,  // 0: rootdiff.routed.v1.Replica.GetTopology:input_type -> rootdiff.v1.GetTopologyRequest
+	3,  // 1: rootdiff.routed.v1.Replica.Exchange:input_type -> rootdiff.v1.Requests
+	4,  // 2: rootdiff.routed.v1.Replica.WatchFrames:input_type -> rootdiff.v1.WatchFramesRequest
+	5,  // 3: rootdiff.routed.v1.Replica.ReportConsumer:input_type -> rootdiff.v1.ConsumerReport
+	6,  // 4: rootdiff.routed.v1.Replica.ReopenSlot:input_type -> rootdiff.v1.ReopenSlotRequest
+	7,  // 5: rootdiff.routed.v1.Push.PushChanges:input_type -> rootdiff.v1.PushRequests
+	8,  // 6: rootdiff.routed.v1.RoutedGroups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
+	9,  // 7: rootdiff.routed.v1.RoutedGroups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
+	10, // 8: rootdiff.routed.v1.RoutedGroups.RecordRestore:input_type -> rootdiff.v1.RecordRestoreRequest
+	0,  // 9: rootdiff.routed.v1.Discovery.IdentifyCluster:input_type -> rootdiff.routed.v1.IdentifyClusterRequest
+	11, // 10: rootdiff.routed.v1.Replica.GetTopology:output_type -> rootdiff.v1.Topology
+	12, // 11: rootdiff.routed.v1.Replica.Exchange:output_type -> rootdiff.v1.Responses
+	13, // 12: rootdiff.routed.v1.Replica.WatchFrames:output_type -> rootdiff.v1.Frame
+	14, // 13: rootdiff.routed.v1.Replica.ReportConsumer:output_type -> rootdiff.v1.ReportConsumerResponse
+	15, // 14: rootdiff.routed.v1.Replica.ReopenSlot:output_type -> rootdiff.v1.ReopenSlotResponse
+	16, // 15: rootdiff.routed.v1.Push.PushChanges:output_type -> rootdiff.v1.Pushes
+	17, // 16: rootdiff.routed.v1.RoutedGroups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
+	18, // 17: rootdiff.routed.v1.RoutedGroups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
+	19, // 18: rootdiff.routed.v1.RoutedGroups.RecordRestore:output_type -> rootdiff.v1.RecordRestoreResponse
+	1,  // 19: rootdiff.routed.v1.Discovery.IdentifyCluster:output_type -> rootdiff.routed.v1.IdentifyClusterResponse
+	10, // [10:20] is the sub-list for method output_type
+	0,  // [0:10] is the sub-list for method input_type
+	0,  // [0:0] is the sub-list for extension type_name
+	0,  // [0:0] is the sub-list for extension extendee
+	0,  // [0:0] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_routed_proto_init() }
@@ -158,6 +209,9 @@ func file_api_rootdiff_v1_routed_proto_init() {
 	if File_api_rootdiff_v1_routed_proto != nil {
 		return
 	}
+	file_api_rootdiff_v1_groups_proto_init()
+	file_api_rootdiff_v1_push_proto_init()
+	file_api_rootdiff_v1_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
@@ -166,7 +220,7 @@ func file_api_rootdiff_v1_routed_proto_init() {
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   4,
 		},
 		GoTypes:           file_api_rootdiff_v1_routed_proto_goTypes,
 		DependencyIndexes: file_api_rootdiff_v1_routed_proto_depIdxs,

@@ -5,6 +5,8 @@
 // source: api/rootdiff/v1/routed.proto
 
 // The services of the Go client and the command line. Other clients use Store, Groups and Admin.
+// A call names its cluster, in hexadecimal, in the metadata entry "rootdiff-cluster", and its protocol version in
+// "rootdiff-protocol". A node refuses another cluster with the code unavailable, and another version with invalid_argument.
 
 package rootdiffv1
 
@@ -19,6 +21,560 @@ import (
 // is compatible with the grpc package it is being compiled against.
 // Requires gRPC-Go v1.64.0 or later.
 const _ = grpc.SupportPackageIsVersion9
+
+const (
+	Replica_GetTopology_FullMethodName    = "/rootdiff.routed.v1.Replica/GetTopology"
+	Replica_Exchange_FullMethodName       = "/rootdiff.routed.v1.Replica/Exchange"
+	Replica_WatchFrames_FullMethodName    = "/rootdiff.routed.v1.Replica/WatchFrames"
+	Replica_ReportConsumer_FullMethodName = "/rootdiff.routed.v1.Replica/ReportConsumer"
+	Replica_ReopenSlot_FullMethodName     = "/rootdiff.routed.v1.Replica/ReopenSlot"
+)
+
+// ReplicaClient is the client API for Replica service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Replica answers only for the replicas that the node hosts. Both streams must name their cluster.
+type ReplicaClient interface {
+	GetTopology(ctx context.Context, in *GetTopologyRequest, opts ...grpc.CallOption) (*Topology, error)
+	// Exchange multiplexes requests for many shards. Every request gets one response with its id, in
+	// any order. Writes to one shard are proposed in stream order. While a request is unanswered the
+	// node sends a message, if need be an empty one, at least every 200 ms.
+	Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error)
+	// WatchFrames subscribes to this node's relay.
+	WatchFrames(ctx context.Context, in *WatchFramesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Frame], error)
+	// ReportConsumer records a named consumer's slots and lag. It opens those slots if the name has a hold.
+	ReportConsumer(ctx context.Context, in *ConsumerReport, opts ...grpc.CallOption) (*ReportConsumerResponse, error)
+	// ReopenSlot answers slot_closed for a reader that sends no reports. It moves the start of no held range.
+	ReopenSlot(ctx context.Context, in *ReopenSlotRequest, opts ...grpc.CallOption) (*ReopenSlotResponse, error)
+}
+
+type replicaClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewReplicaClient(cc grpc.ClientConnInterface) ReplicaClient {
+	return &replicaClient{cc}
+}
+
+func (c *replicaClient) GetTopology(ctx context.Context, in *GetTopologyRequest, opts ...grpc.CallOption) (*Topology, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Topology)
+	err := c.cc.Invoke(ctx, Replica_GetTopology_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Exchange(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Requests, Responses], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[0], Replica_Exchange_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Requests, Responses]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_ExchangeClient = grpc.BidiStreamingClient[Requests, Responses]
+
+func (c *replicaClient) WatchFrames(ctx context.Context, in *WatchFramesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Frame], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Replica_ServiceDesc.Streams[1], Replica_WatchFrames_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchFramesRequest, Frame]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_WatchFramesClient = grpc.ServerStreamingClient[Frame]
+
+func (c *replicaClient) ReportConsumer(ctx context.Context, in *ConsumerReport, opts ...grpc.CallOption) (*ReportConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportConsumerResponse)
+	err := c.cc.Invoke(ctx, Replica_ReportConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) ReopenSlot(ctx context.Context, in *ReopenSlotRequest, opts ...grpc.CallOption) (*ReopenSlotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReopenSlotResponse)
+	err := c.cc.Invoke(ctx, Replica_ReopenSlot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// ReplicaServer is the server API for Replica service.
+// All implementations must embed UnimplementedReplicaServer
+// for forward compatibility.
+//
+// Replica answers only for the replicas that the node hosts. Both streams must name their cluster.
+type ReplicaServer interface {
+	GetTopology(context.Context, *GetTopologyRequest) (*Topology, error)
+	// Exchange multiplexes requests for many shards. Every request gets one response with its id, in
+	// any order. Writes to one shard are proposed in stream order. While a request is unanswered the
+	// node sends a message, if need be an empty one, at least every 200 ms.
+	Exchange(grpc.BidiStreamingServer[Requests, Responses]) error
+	// WatchFrames subscribes to this node's relay.
+	WatchFrames(*WatchFramesRequest, grpc.ServerStreamingServer[Frame]) error
+	// ReportConsumer records a named consumer's slots and lag. It opens those slots if the name has a hold.
+	ReportConsumer(context.Context, *ConsumerReport) (*ReportConsumerResponse, error)
+	// ReopenSlot answers slot_closed for a reader that sends no reports. It moves the start of no held range.
+	ReopenSlot(context.Context, *ReopenSlotRequest) (*ReopenSlotResponse, error)
+	mustEmbedUnimplementedReplicaServer()
+}
+
+// UnimplementedReplicaServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedReplicaServer struct{}
+
+func (UnimplementedReplicaServer) GetTopology(context.Context, *GetTopologyRequest) (*Topology, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTopology not implemented")
+}
+func (UnimplementedReplicaServer) Exchange(grpc.BidiStreamingServer[Requests, Responses]) error {
+	return status.Error(codes.Unimplemented, "method Exchange not implemented")
+}
+func (UnimplementedReplicaServer) WatchFrames(*WatchFramesRequest, grpc.ServerStreamingServer[Frame]) error {
+	return status.Error(codes.Unimplemented, "method WatchFrames not implemented")
+}
+func (UnimplementedReplicaServer) ReportConsumer(context.Context, *ConsumerReport) (*ReportConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportConsumer not implemented")
+}
+func (UnimplementedReplicaServer) ReopenSlot(context.Context, *ReopenSlotRequest) (*ReopenSlotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReopenSlot not implemented")
+}
+func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}
+func (UnimplementedReplicaServer) testEmbeddedByValue()                 {}
+
+// UnsafeReplicaServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to ReplicaServer will
+// result in compilation errors.
+type UnsafeReplicaServer interface {
+	mustEmbedUnimplementedReplicaServer()
+}
+
+func RegisterReplicaServer(s grpc.ServiceRegistrar, srv ReplicaServer) {
+	// If the following call panics, it indicates UnimplementedReplicaServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Replica_ServiceDesc, srv)
+}
+
+func _Replica_GetTopology_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTopologyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).GetTopology(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_GetTopology_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).GetTopology(ctx, req.(*GetTopologyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Exchange_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(ReplicaServer).Exchange(&grpc.GenericServerStream[Requests, Responses]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_ExchangeServer = grpc.BidiStreamingServer[Requests, Responses]
+
+func _Replica_WatchFrames_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchFramesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ReplicaServer).WatchFrames(m, &grpc.GenericServerStream[WatchFramesRequest, Frame]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Replica_WatchFramesServer = grpc.ServerStreamingServer[Frame]
+
+func _Replica_ReportConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConsumerReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).ReportConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_ReportConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).ReportConsumer(ctx, req.(*ConsumerReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_ReopenSlot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReopenSlotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).ReopenSlot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_ReopenSlot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).ReopenSlot(ctx, req.(*ReopenSlotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Replica_ServiceDesc is the grpc.ServiceDesc for Replica service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Replica_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "rootdiff.routed.v1.Replica",
+	HandlerType: (*ReplicaServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetTopology",
+			Handler:    _Replica_GetTopology_Handler,
+		},
+		{
+			MethodName: "ReportConsumer",
+			Handler:    _Replica_ReportConsumer_Handler,
+		},
+		{
+			MethodName: "ReopenSlot",
+			Handler:    _Replica_ReopenSlot_Handler,
+		},
+	},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Exchange",
+			Handler:       _Replica_Exchange_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "WatchFrames",
+			Handler:       _Replica_WatchFrames_Handler,
+			ServerStreams: true,
+		},
+	},
+	Metadata: "api/rootdiff/v1/routed.proto",
+}
+
+const (
+	Push_PushChanges_FullMethodName = "/rootdiff.routed.v1.Push/PushChanges"
+)
+
+// PushClient is the client API for Push service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// The stream of Push must name its cluster.
+type PushClient interface {
+	// PushChanges sends the diffs of this node's replicas to a consumer that has caught up, in at most one
+	// message per tick. It is an optimization: the node may end any subscription, and the consumer then reads pages.
+	PushChanges(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PushRequests, Pushes], error)
+}
+
+type pushClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewPushClient(cc grpc.ClientConnInterface) PushClient {
+	return &pushClient{cc}
+}
+
+func (c *pushClient) PushChanges(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PushRequests, Pushes], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Push_ServiceDesc.Streams[0], Push_PushChanges_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PushRequests, Pushes]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Push_PushChangesClient = grpc.BidiStreamingClient[PushRequests, Pushes]
+
+// PushServer is the server API for Push service.
+// All implementations must embed UnimplementedPushServer
+// for forward compatibility.
+//
+// The stream of Push must name its cluster.
+type PushServer interface {
+	// PushChanges sends the diffs of this node's replicas to a consumer that has caught up, in at most one
+	// message per tick. It is an optimization: the node may end any subscription, and the consumer then reads pages.
+	PushChanges(grpc.BidiStreamingServer[PushRequests, Pushes]) error
+	mustEmbedUnimplementedPushServer()
+}
+
+// UnimplementedPushServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedPushServer struct{}
+
+func (UnimplementedPushServer) PushChanges(grpc.BidiStreamingServer[PushRequests, Pushes]) error {
+	return status.Error(codes.Unimplemented, "method PushChanges not implemented")
+}
+func (UnimplementedPushServer) mustEmbedUnimplementedPushServer() {}
+func (UnimplementedPushServer) testEmbeddedByValue()              {}
+
+// UnsafePushServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to PushServer will
+// result in compilation errors.
+type UnsafePushServer interface {
+	mustEmbedUnimplementedPushServer()
+}
+
+func RegisterPushServer(s grpc.ServiceRegistrar, srv PushServer) {
+	// If the following call panics, it indicates UnimplementedPushServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Push_ServiceDesc, srv)
+}
+
+func _Push_PushChanges_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PushServer).PushChanges(&grpc.GenericServerStream[PushRequests, Pushes]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Push_PushChangesServer = grpc.BidiStreamingServer[PushRequests, Pushes]
+
+// Push_ServiceDesc is the grpc.ServiceDesc for Push service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Push_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "rootdiff.routed.v1.Push",
+	HandlerType: (*PushServer)(nil),
+	Methods:     []grpc.MethodDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "PushChanges",
+			Handler:       _Push_PushChanges_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
+	Metadata: "api/rootdiff/v1/routed.proto",
+}
+
+const (
+	RoutedGroups_ConfirmCursors_FullMethodName  = "/rootdiff.routed.v1.RoutedGroups/ConfirmCursors"
+	RoutedGroups_RenewMembership_FullMethodName = "/rootdiff.routed.v1.RoutedGroups/RenewMembership"
+	RoutedGroups_RecordRestore_FullMethodName   = "/rootdiff.routed.v1.RoutedGroups/RecordRestore"
+)
+
+// RoutedGroupsClient is the client API for RoutedGroups service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// RoutedGroups is Groups under a name that a node of format 1 to 3 refuses.
+type RoutedGroupsClient interface {
+	ConfirmCursors(ctx context.Context, in *ConfirmCursorsRequest, opts ...grpc.CallOption) (*ConfirmCursorsResponse, error)
+	RenewMembership(ctx context.Context, in *GroupHeartbeat, opts ...grpc.CallOption) (*GroupAssignment, error)
+	RecordRestore(ctx context.Context, in *RecordRestoreRequest, opts ...grpc.CallOption) (*RecordRestoreResponse, error)
+}
+
+type routedGroupsClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewRoutedGroupsClient(cc grpc.ClientConnInterface) RoutedGroupsClient {
+	return &routedGroupsClient{cc}
+}
+
+func (c *routedGroupsClient) ConfirmCursors(ctx context.Context, in *ConfirmCursorsRequest, opts ...grpc.CallOption) (*ConfirmCursorsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmCursorsResponse)
+	err := c.cc.Invoke(ctx, RoutedGroups_ConfirmCursors_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *routedGroupsClient) RenewMembership(ctx context.Context, in *GroupHeartbeat, opts ...grpc.CallOption) (*GroupAssignment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GroupAssignment)
+	err := c.cc.Invoke(ctx, RoutedGroups_RenewMembership_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *routedGroupsClient) RecordRestore(ctx context.Context, in *RecordRestoreRequest, opts ...grpc.CallOption) (*RecordRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordRestoreResponse)
+	err := c.cc.Invoke(ctx, RoutedGroups_RecordRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RoutedGroupsServer is the server API for RoutedGroups service.
+// All implementations must embed UnimplementedRoutedGroupsServer
+// for forward compatibility.
+//
+// RoutedGroups is Groups under a name that a node of format 1 to 3 refuses.
+type RoutedGroupsServer interface {
+	ConfirmCursors(context.Context, *ConfirmCursorsRequest) (*ConfirmCursorsResponse, error)
+	RenewMembership(context.Context, *GroupHeartbeat) (*GroupAssignment, error)
+	RecordRestore(context.Context, *RecordRestoreRequest) (*RecordRestoreResponse, error)
+	mustEmbedUnimplementedRoutedGroupsServer()
+}
+
+// UnimplementedRoutedGroupsServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedRoutedGroupsServer struct{}
+
+func (UnimplementedRoutedGroupsServer) ConfirmCursors(context.Context, *ConfirmCursorsRequest) (*ConfirmCursorsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmCursors not implemented")
+}
+func (UnimplementedRoutedGroupsServer) RenewMembership(context.Context, *GroupHeartbeat) (*GroupAssignment, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewMembership not implemented")
+}
+func (UnimplementedRoutedGroupsServer) RecordRestore(context.Context, *RecordRestoreRequest) (*RecordRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRestore not implemented")
+}
+func (UnimplementedRoutedGroupsServer) mustEmbedUnimplementedRoutedGroupsServer() {}
+func (UnimplementedRoutedGroupsServer) testEmbeddedByValue()                      {}
+
+// UnsafeRoutedGroupsServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to RoutedGroupsServer will
+// result in compilation errors.
+type UnsafeRoutedGroupsServer interface {
+	mustEmbedUnimplementedRoutedGroupsServer()
+}
+
+func RegisterRoutedGroupsServer(s grpc.ServiceRegistrar, srv RoutedGroupsServer) {
+	// If the following call panics, it indicates UnimplementedRoutedGroupsServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&RoutedGroups_ServiceDesc, srv)
+}
+
+func _RoutedGroups_ConfirmCursors_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmCursorsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RoutedGroupsServer).ConfirmCursors(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RoutedGroups_ConfirmCursors_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RoutedGroupsServer).ConfirmCursors(ctx, req.(*ConfirmCursorsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RoutedGroups_RenewMembership_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GroupHeartbeat)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RoutedGroupsServer).RenewMembership(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RoutedGroups_RenewMembership_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RoutedGroupsServer).RenewMembership(ctx, req.(*GroupHeartbeat))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _RoutedGroups_RecordRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RoutedGroupsServer).RecordRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RoutedGroups_RecordRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RoutedGroupsServer).RecordRestore(ctx, req.(*RecordRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// RoutedGroups_ServiceDesc is the grpc.ServiceDesc for RoutedGroups service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var RoutedGroups_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "rootdiff.routed.v1.RoutedGroups",
+	HandlerType: (*RoutedGroupsServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "ConfirmCursors",
+			Handler:    _RoutedGroups_ConfirmCursors_Handler,
+		},
+		{
+			MethodName: "RenewMembership",
+			Handler:    _RoutedGroups_RenewMembership_Handler,
+		},
+		{
+			MethodName: "RecordRestore",
+			Handler:    _RoutedGroups_RecordRestore_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "api/rootdiff/v1/routed.proto",
+}
 
 const (
 	Discovery_IdentifyCluster_FullMethodName = "/rootdiff.routed.v1.Discovery/IdentifyCluster"

@@ -216,9 +216,7 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 				return err
 			}
 		}
-		if topology.GetFormatVersion() >= wire.FormatVersion3 {
-			ids.summaryID, ids.vacatedID = current.formatEventID(), previous.formatEventID()
-		}
+		ids.summaryID, ids.vacatedID = current.formatEventID(), previous.formatEventID()
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
 	return g.followChanges(e.request.Context(), request, e.newEventSink(dataPolicy), func(buffer []byte, batch *client.Batch) []byte {

@@ -138,13 +138,7 @@ func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account,
 	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
 	cursorPrefixBytes := prefixBytes
 	if prefixBytes > wire.MaxCursorPrefixBytes {
-		topology, err := g.client.GetTopology(ctx)
-		if err != nil {
-			return 0, err
-		}
-		if topology.FormatVersion >= wire.FormatVersion3 {
-			cursorPrefixBytes = len(selection.Prefixes) * hashedPrefixBytes
-		}
+		cursorPrefixBytes = len(selection.Prefixes) * hashedPrefixBytes
 	}
 	cursorBytes = base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
 	return cursorBytes, account.ReserveResident(admission.StreamOverheadBytes + len(shards)*(streamBytesPerShard+cursorCount*cursorBytes) + prefixBytes)

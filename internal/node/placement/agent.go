@@ -115,7 +115,9 @@ func (a *Agent) GetClusterID() []byte { return a.getState().GetClusterId() }
 // Register adds the Admin, Groups and Placement services. They may be called before the node has an identity.
 func (a *Agent) Register(server grpc.ServiceRegistrar) {
 	rootdiffv1.RegisterAdminServer(server, adminService{agent: a})
-	rootdiffv1.RegisterGroupsServer(server, newGroupService(a))
+	groups := newGroupService(a)
+	rootdiffv1.RegisterGroupsServer(server, groups)
+	rootdiffv1.RegisterRoutedGroupsServer(server, groups)
 	peerpb.RegisterPlacementServer(server, peerService{agent: a})
 	rootdiffv1.RegisterDiscoveryServer(server, discoveryService{agent: a})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
@@ -19,6 +18,7 @@ const maxFormerShardCounts = 64
 // groupService implements the Groups service, and group.Node.
 type groupService struct {
 	rootdiffv1.UnsafeGroupsServer
+	rootdiffv1.UnsafeRoutedGroupsServer
 	*group.Forwarder
 	agent *Agent
 }
@@ -39,9 +39,6 @@ func (s *groupService) CallCoordinator(request *peerpb.GroupHeartbeats) (*peerpb
 }
 
 func (s *groupService) RecordRestore(ctx context.Context, request *rootdiffv1.RecordRestoreRequest) (*rootdiffv1.RecordRestoreResponse, error) {
-	if err := rpc.CheckClusterID(ctx, s.agent.getState().GetClusterId()); err != nil {
-		return nil, err
-	}
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Write, nil); err != nil {
 		return nil, err
 	}

@@ -91,9 +91,6 @@ type diskSpaceService struct {
 }
 
 func (s diskSpaceService) ReportFullDisk(ctx context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
-	if err := rpc.CheckClusterID(ctx, s.node.identity.ClusterID[:]); err != nil {
-		return nil, err
-	}
 	s.node.fullDisks.recordFullDisk(report)
 	return &peerpb.FullDiskResponse{}, nil
 }

@@ -3,22 +3,35 @@ package server
 import (
 	"context"
 	"net/http"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// checkCallHeaders refuses a gRPC call that is meant for another cluster. It precedes authentication, since a caller
-// takes the refusal of its credential as final.
-func (n *node) checkCallHeaders(_ string, headers metadata.MD) error {
-	return rpc.CheckClusterHeader(headers[wire.ClusterIDHeader], n.agent.GetClusterID())
+// newHandshakeHandle refuses a gRPC call of another protocol version, or one that is meant for another cluster. It precedes
+// authentication, since a caller takes the refusal of its credential as final.
+func (n *node) newHandshakeHandle() tap.ServerInHandle {
+	logger, warning := n.config.Logger, rate.Sometimes{Interval: time.Minute}
+	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		if err := rpc.CheckProtocolVersion(call.FullMethodName, call.Header); err != nil {
+			sender, _ := peer.FromContext(ctx)
+			warning.Do(func() {
+				logger.Warn("refusing a node or Go client of another release", "address", sender.Addr, "error", err)
+			})
+			return ctx, err
+		}
+		return ctx, rpc.CheckClusterHeader(call.Header[wire.ClusterIDHeader], n.agent.GetClusterID())
+	}
 }
 
-// requireOwnCluster is the same check for HTTP.
+// requireOwnCluster refuses an HTTP request that is meant for another cluster.
 func (n *node) requireOwnCluster(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if err := rpc.CheckClusterHeader(request.Header[clusterIDHTTPHeader], n.agent.GetClusterID()); err != nil {

@@ -79,7 +79,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	publicAPI := gateway.New(gateway.Config{Client: l.client, GetTopology: n.agent.GetTopology, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
-		CheckHeaders: n.checkCallHeaders,
+		CheckHeaders: n.newHandshakeHandle(),
 	}
 
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)

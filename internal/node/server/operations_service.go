@@ -8,7 +8,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/operation"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
@@ -38,7 +37,7 @@ func (s *operationsService) serveCall(ctx context.Context, message *rootdiffv1.O
 		return &rootdiffv1.OperationResponse{Error: apierror.ToProto(errNotInitialized)}, nil
 	}
 	call := &operationCall{message: message, principal: auth.GetPrincipal(ctx), shardCount: topology.ShardCount}
-	err := cmp.Or(rpc.CheckClusterID(ctx, topology.ClusterId), s.node.withdrawal.getRefusal(), wire.ValidateShard(message.Shard, topology.ShardCount), call.parseMessage())
+	err := cmp.Or(s.node.withdrawal.getRefusal(), wire.ValidateShard(message.Shard, topology.ShardCount), call.parseMessage())
 	if err == nil {
 		err = validate(call)
 	}

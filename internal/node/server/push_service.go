@@ -9,7 +9,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
-// pushService implements rootdiff.v1.Push.
+// pushService implements rootdiff.routed.v1.Push.
 type pushService struct {
 	rootdiffv1.UnimplementedPushServer
 	node *node

@@ -26,9 +26,6 @@ type historyService struct {
 }
 
 func (s historyService) Read(stream peerpb.History_ReadServer) error {
-	if err := rpc.CheckClusterID(stream.Context(), s.node.identity.ClusterID[:]); err != nil {
-		return err
-	}
 	return historysync.Serve(stream, func(query *peerpb.HistoryQuery) (*historysync.LocalSource, error) {
 		if query.FormerMemberId != 0 {
 			s.node.shards.RecordFormerMember(query.Shard, query.FormerMemberId)

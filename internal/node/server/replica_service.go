@@ -15,7 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
-// replicaService implements rootdiff.v1.Replica.
+// replicaService implements rootdiff.routed.v1.Replica.
 type replicaService struct {
 	rootdiffv1.UnimplementedReplicaServer
 	node *node
@@ -43,7 +43,7 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}, nil
 }
 
-// admitStream returns the shard count if the stream names its cluster, which checkCallHeaders has compared, and the node is not withdrawn.
+// admitStream returns the shard count if the stream names its cluster, which newHandshakeHandle has compared, and the node is not withdrawn.
 func (s *replicaService) admitStream(ctx context.Context) (shardCount uint32, err error) {
 	topology := s.node.agent.GetTopology()
 	if topology == nil {

@@ -114,13 +114,13 @@ var File_internal_protocol_peerpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_disk_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/disk.proto\x12\x10rootdiff.peer.v1\"L\n" +
+	"#internal/protocol/peerpb/disk.proto\x12\x10rootdiff.peer.v2\"L\n" +
 	"\x0eFullDiskReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\x12\n" +
 	"\x10FullDiskResponse2c\n" +
 	"\tDiskSpace\x12V\n" +
-	"\x0eReportFullDisk\x12 .rootdiff.peer.v1.FullDiskReport\x1a\".rootdiff.peer.v1.FullDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"\x0eReportFullDisk\x12 .rootdiff.peer.v2.FullDiskReport\x1a\".rootdiff.peer.v2.FullDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_disk_proto_rawDescOnce sync.Once
@@ -136,12 +136,12 @@ func file_internal_protocol_peerpb_disk_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_peerpb_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_protocol_peerpb_disk_proto_goTypes = []any{
-	(*FullDiskReport)(nil),   // 0: rootdiff.peer.v1.FullDiskReport
-	(*FullDiskResponse)(nil), // 1: rootdiff.peer.v1.FullDiskResponse
+	(*FullDiskReport)(nil),   // 0: rootdiff.peer.v2.FullDiskReport
+	(*FullDiskResponse)(nil), // 1: rootdiff.peer.v2.FullDiskResponse
 }
 var file_internal_protocol_peerpb_disk_proto_depIdxs = []int32{
-	0, // 0: rootdiff.peer.v1.DiskSpace.ReportFullDisk:input_type -> rootdiff.peer.v1.FullDiskReport
-	1, // 1: rootdiff.peer.v1.DiskSpace.ReportFullDisk:output_type -> rootdiff.peer.v1.FullDiskResponse
+	0, // 0: rootdiff.peer.v2.DiskSpace.ReportFullDisk:input_type -> rootdiff.peer.v2.FullDiskReport
+	1, // 1: rootdiff.peer.v2.DiskSpace.ReportFullDisk:output_type -> rootdiff.peer.v2.FullDiskResponse
 	1, // [1:2] is the sub-list for method output_type
 	0, // [0:1] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name

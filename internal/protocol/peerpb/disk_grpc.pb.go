@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	DiskSpace_ReportFullDisk_FullMethodName = "/rootdiff.peer.v1.DiskSpace/ReportFullDisk"
+	DiskSpace_ReportFullDisk_FullMethodName = "/rootdiff.peer.v2.DiskSpace/ReportFullDisk"
 )
 
 // DiskSpaceClient is the client API for DiskSpace service.
@@ -114,7 +114,7 @@ func _DiskSpace_ReportFullDisk_Handler(srv interface{}, ctx context.Context, dec
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var DiskSpace_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "rootdiff.peer.v1.DiskSpace",
+	ServiceName: "rootdiff.peer.v2.DiskSpace",
 	HandlerType: (*DiskSpaceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -247,7 +247,7 @@ var File_internal_protocol_peerpb_doorbell_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_doorbell_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/peerpb/doorbell.proto\x12\x10rootdiff.peer.v1\"\xce\x01\n" +
+	"'internal/protocol/peerpb/doorbell.proto\x12\x10rootdiff.peer.v2\"\xce\x01\n" +
 	"\vFeedRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12*\n" +
 	"\x11frame_interval_us\x18\x02 \x01(\rR\x0fframeIntervalUs\x122\n" +
@@ -256,7 +256,7 @@ const file_internal_protocol_peerpb_doorbell_proto_rawDesc = "" +
 	"\fis_collected\x18\x05 \x01(\bR\visCollected\"\xb0\x01\n" +
 	"\tFeedFrame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x126\n" +
-	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v1.ReplicaStateR\x06states\x12$\n" +
+	"\x06states\x18\x02 \x03(\v2\x1e.rootdiff.peer.v2.ReplicaStateR\x06states\x12$\n" +
 	"\x0erelay_clock_us\x18\x03 \x01(\x03R\frelayClockUs\x12'\n" +
 	"\x0fdepth_histories\x18\x04 \x01(\fR\x0edepthHistories\"\x8f\x01\n" +
 	"\fReplicaState\x12\x14\n" +
@@ -265,7 +265,7 @@ const file_internal_protocol_peerpb_doorbell_proto_rawDesc = "" +
 	"\tis_leader\x18\x03 \x01(\bR\bisLeader\x12.\n" +
 	"\x13confirmation_age_us\x18\x04 \x01(\x04R\x11confirmationAgeUs2R\n" +
 	"\bRootFeed\x12F\n" +
-	"\x04Feed\x12\x1d.rootdiff.peer.v1.FeedRequest\x1a\x1b.rootdiff.peer.v1.FeedFrame(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"\x04Feed\x12\x1d.rootdiff.peer.v2.FeedRequest\x1a\x1b.rootdiff.peer.v2.FeedFrame(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_doorbell_proto_rawDescOnce sync.Once
@@ -281,14 +281,14 @@ func file_internal_protocol_peerpb_doorbell_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_peerpb_doorbell_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_peerpb_doorbell_proto_goTypes = []any{
-	(*FeedRequest)(nil),  // 0: rootdiff.peer.v1.FeedRequest
-	(*FeedFrame)(nil),    // 1: rootdiff.peer.v1.FeedFrame
-	(*ReplicaState)(nil), // 2: rootdiff.peer.v1.ReplicaState
+	(*FeedRequest)(nil),  // 0: rootdiff.peer.v2.FeedRequest
+	(*FeedFrame)(nil),    // 1: rootdiff.peer.v2.FeedFrame
+	(*ReplicaState)(nil), // 2: rootdiff.peer.v2.ReplicaState
 }
 var file_internal_protocol_peerpb_doorbell_proto_depIdxs = []int32{
-	2, // 0: rootdiff.peer.v1.FeedFrame.states:type_name -> rootdiff.peer.v1.ReplicaState
-	0, // 1: rootdiff.peer.v1.RootFeed.Feed:input_type -> rootdiff.peer.v1.FeedRequest
-	1, // 2: rootdiff.peer.v1.RootFeed.Feed:output_type -> rootdiff.peer.v1.FeedFrame
+	2, // 0: rootdiff.peer.v2.FeedFrame.states:type_name -> rootdiff.peer.v2.ReplicaState
+	0, // 1: rootdiff.peer.v2.RootFeed.Feed:input_type -> rootdiff.peer.v2.FeedRequest
+	1, // 2: rootdiff.peer.v2.RootFeed.Feed:output_type -> rootdiff.peer.v2.FeedFrame
 	2, // [2:3] is the sub-list for method output_type
 	1, // [1:2] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name

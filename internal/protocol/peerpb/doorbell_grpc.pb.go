@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RootFeed_Feed_FullMethodName = "/rootdiff.peer.v1.RootFeed/Feed"
+	RootFeed_Feed_FullMethodName = "/rootdiff.peer.v2.RootFeed/Feed"
 )
 
 // RootFeedClient is the client API for RootFeed service.
@@ -106,7 +106,7 @@ type RootFeed_FeedServer = grpc.BidiStreamingServer[FeedRequest, FeedFrame]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var RootFeed_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "rootdiff.peer.v1.RootFeed",
+	ServiceName: "rootdiff.peer.v2.RootFeed",
 	HandlerType: (*RootFeedServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

@@ -136,7 +136,7 @@ type GroupRecord struct {
 	Instance string                 `protobuf:"bytes,2,opt,name=instance,proto3" json:"instance,omitempty"`
 	// The credential whose share of the limits the group uses, or empty.
 	Credential string     `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
-	Mode       CursorMode `protobuf:"varint,4,opt,name=mode,proto3,enum=rootdiff.peer.v1.CursorMode" json:"mode,omitempty"`
+	Mode       CursorMode `protobuf:"varint,4,opt,name=mode,proto3,enum=rootdiff.peer.v2.CursorMode" json:"mode,omitempty"`
 	// The last heartbeat or confirmation, and the live members at that time.
 	ContactUnixMs int64  `protobuf:"varint,5,opt,name=contact_unix_ms,json=contactUnixMs,proto3" json:"contact_unix_ms,omitempty"`
 	MemberCount   uint32 `protobuf:"varint,6,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
@@ -238,7 +238,7 @@ type GroupShard struct {
 	StartsSnapshot bool `protobuf:"varint,5,opt,name=starts_snapshot,json=startsSnapshot,proto3" json:"starts_snapshot,omitempty"`
 	// A time at which no later root than that of generation existed, or 0. Without a cursor: when the snapshot became due.
 	CurrentUnixMs int64      `protobuf:"varint,6,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
-	LeaseState    LeaseState `protobuf:"varint,7,opt,name=lease_state,json=leaseState,proto3,enum=rootdiff.peer.v1.LeaseState" json:"lease_state,omitempty"`
+	LeaseState    LeaseState `protobuf:"varint,7,opt,name=lease_state,json=leaseState,proto3,enum=rootdiff.peer.v2.LeaseState" json:"lease_state,omitempty"`
 	// The ID of the latest lease, which outlasts it.
 	LeaseId uint64 `protobuf:"varint,8,opt,name=lease_id,json=leaseId,proto3" json:"lease_id,omitempty"`
 	// Unless the lease is free: the member, and the process_id and answer_count of the heartbeat that was granted it.
@@ -438,17 +438,17 @@ var File_internal_protocol_peerpb_group_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/peerpb/group.proto\x12\x10rootdiff.peer.v1\"\x90\x02\n" +
+	"$internal/protocol/peerpb/group.proto\x12\x10rootdiff.peer.v2\"\x90\x02\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x03 \x01(\tR\n" +
 	"credential\x120\n" +
-	"\x04mode\x18\x04 \x01(\x0e2\x1c.rootdiff.peer.v1.CursorModeR\x04mode\x12&\n" +
+	"\x04mode\x18\x04 \x01(\x0e2\x1c.rootdiff.peer.v2.CursorModeR\x04mode\x12&\n" +
 	"\x0fcontact_unix_ms\x18\x05 \x01(\x03R\rcontactUnixMs\x12!\n" +
 	"\fmember_count\x18\x06 \x01(\rR\vmemberCount\x124\n" +
-	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v1.GroupShardR\x06shards\"\x92\x04\n" +
+	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\x92\x04\n" +
 	"\n" +
 	"GroupShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -460,7 +460,7 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x0fstarts_snapshot\x18\x05 \x01(\bR\x0estartsSnapshot\x12&\n" +
 	"\x0fcurrent_unix_ms\x18\x06 \x01(\x03R\rcurrentUnixMs\x12=\n" +
-	"\vlease_state\x18\a \x01(\x0e2\x1c.rootdiff.peer.v1.LeaseStateR\n" +
+	"\vlease_state\x18\a \x01(\x0e2\x1c.rootdiff.peer.v2.LeaseStateR\n" +
 	"leaseState\x12\x19\n" +
 	"\blease_id\x18\b \x01(\x04R\aleaseId\x12\x16\n" +
 	"\x06holder\x18\t \x01(\tR\x06holder\x12\x1d\n" +
@@ -472,7 +472,7 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\x16confirmed_batch_number\x18\r \x01(\x04R\x14confirmedBatchNumber\x12,\n" +
 	"\x12final_batch_number\x18\x0e \x01(\x04R\x10finalBatchNumber\"c\n" +
 	"\vGroupChange\x125\n" +
-	"\x06record\x18\x01 \x01(\v2\x1d.rootdiff.peer.v1.GroupRecordR\x06record\x12\x1d\n" +
+	"\x06record\x18\x01 \x01(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"is_removal\x18\x02 \x01(\bR\tisRemoval*q\n" +
 	"\n" +
@@ -502,17 +502,17 @@ func file_internal_protocol_peerpb_group_proto_rawDescGZIP() []byte {
 var file_internal_protocol_peerpb_group_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_protocol_peerpb_group_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_peerpb_group_proto_goTypes = []any{
-	(CursorMode)(0),     // 0: rootdiff.peer.v1.CursorMode
-	(LeaseState)(0),     // 1: rootdiff.peer.v1.LeaseState
-	(*GroupRecord)(nil), // 2: rootdiff.peer.v1.GroupRecord
-	(*GroupShard)(nil),  // 3: rootdiff.peer.v1.GroupShard
-	(*GroupChange)(nil), // 4: rootdiff.peer.v1.GroupChange
+	(CursorMode)(0),     // 0: rootdiff.peer.v2.CursorMode
+	(LeaseState)(0),     // 1: rootdiff.peer.v2.LeaseState
+	(*GroupRecord)(nil), // 2: rootdiff.peer.v2.GroupRecord
+	(*GroupShard)(nil),  // 3: rootdiff.peer.v2.GroupShard
+	(*GroupChange)(nil), // 4: rootdiff.peer.v2.GroupChange
 }
 var file_internal_protocol_peerpb_group_proto_depIdxs = []int32{
-	0, // 0: rootdiff.peer.v1.GroupRecord.mode:type_name -> rootdiff.peer.v1.CursorMode
-	3, // 1: rootdiff.peer.v1.GroupRecord.shards:type_name -> rootdiff.peer.v1.GroupShard
-	1, // 2: rootdiff.peer.v1.GroupShard.lease_state:type_name -> rootdiff.peer.v1.LeaseState
-	2, // 3: rootdiff.peer.v1.GroupChange.record:type_name -> rootdiff.peer.v1.GroupRecord
+	0, // 0: rootdiff.peer.v2.GroupRecord.mode:type_name -> rootdiff.peer.v2.CursorMode
+	3, // 1: rootdiff.peer.v2.GroupRecord.shards:type_name -> rootdiff.peer.v2.GroupShard
+	1, // 2: rootdiff.peer.v2.GroupShard.lease_state:type_name -> rootdiff.peer.v2.LeaseState
+	2, // 3: rootdiff.peer.v2.GroupChange.record:type_name -> rootdiff.peer.v2.GroupRecord
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name

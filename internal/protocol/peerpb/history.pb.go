@@ -100,7 +100,7 @@ func (HistoryQuery_Kind) EnumDescriptor() ([]byte, []int) {
 
 type HistoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  HistoryQuery_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.peer.v1.HistoryQuery_Kind" json:"kind,omitempty"`
+	Kind  HistoryQuery_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.peer.v2.HistoryQuery_Kind" json:"kind,omitempty"`
 	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
 	From  *v1.Root               `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To    *v1.Root               `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
@@ -370,15 +370,15 @@ var File_internal_protocol_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xa8\x04\n" +
+	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v2\x1a\x1dapi/rootdiff/v1/replica.proto\"\xa8\x04\n" +
 	"\fHistoryQuery\x127\n" +
-	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v1.HistoryQuery.KindR\x04kind\x12\x14\n" +
+	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v2.HistoryQuery.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
 	"\x04from\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04from\x12!\n" +
 	"\x02to\x18\x04 \x01(\v2\x11.rootdiff.v1.RootR\x02to\x12\x1b\n" +
 	"\tafter_key\x18\x05 \x01(\fR\bafterKey\x12)\n" +
 	"\x10after_generation\x18\x06 \x01(\x04R\x0fafterGeneration\x121\n" +
-	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x04file\x12\x18\n" +
+	"\x04file\x18\a \x01(\v2\x1d.rootdiff.peer.v2.HistoryFileR\x04file\x12\x18\n" +
 	"\apayload\x18\b \x01(\fR\apayload\x12(\n" +
 	"\x10former_member_id\x18\t \x01(\rR\x0eformerMemberId\"\xbf\x01\n" +
 	"\x04Kind\x12\x14\n" +
@@ -401,12 +401,12 @@ const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12\x19\n" +
 	"\blast_key\x18\x03 \x01(\fR\alastKey\x123\n" +
-	"\x05files\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.HistoryFileR\x05files\x12\x14\n" +
+	"\x05files\x18\x04 \x03(\v2\x1d.rootdiff.peer.v2.HistoryFileR\x05files\x12\x14\n" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12)\n" +
 	"\x10has_continuation\x18\x06 \x01(\bR\x0fhasContinuation\x12#\n" +
 	"\rpartial_since\x18\a \x01(\x04R\fpartialSince2V\n" +
 	"\aHistory\x12K\n" +
-	"\x04Read\x12\x1e.rootdiff.peer.v1.HistoryQuery\x1a\x1f.rootdiff.peer.v1.HistoryAnswer(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"\x04Read\x12\x1e.rootdiff.peer.v2.HistoryQuery\x1a\x1f.rootdiff.peer.v2.HistoryAnswer(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_history_proto_rawDescOnce sync.Once
@@ -423,20 +423,20 @@ func file_internal_protocol_peerpb_history_proto_rawDescGZIP() []byte {
 var file_internal_protocol_peerpb_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_peerpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_protocol_peerpb_history_proto_goTypes = []any{
-	(HistoryQuery_Kind)(0), // 0: rootdiff.peer.v1.HistoryQuery.Kind
-	(*HistoryQuery)(nil),   // 1: rootdiff.peer.v1.HistoryQuery
-	(*HistoryFile)(nil),    // 2: rootdiff.peer.v1.HistoryFile
-	(*HistoryAnswer)(nil),  // 3: rootdiff.peer.v1.HistoryAnswer
+	(HistoryQuery_Kind)(0), // 0: rootdiff.peer.v2.HistoryQuery.Kind
+	(*HistoryQuery)(nil),   // 1: rootdiff.peer.v2.HistoryQuery
+	(*HistoryFile)(nil),    // 2: rootdiff.peer.v2.HistoryFile
+	(*HistoryAnswer)(nil),  // 3: rootdiff.peer.v2.HistoryAnswer
 	(*v1.Root)(nil),        // 4: rootdiff.v1.Root
 }
 var file_internal_protocol_peerpb_history_proto_depIdxs = []int32{
-	0, // 0: rootdiff.peer.v1.HistoryQuery.kind:type_name -> rootdiff.peer.v1.HistoryQuery.Kind
-	4, // 1: rootdiff.peer.v1.HistoryQuery.from:type_name -> rootdiff.v1.Root
-	4, // 2: rootdiff.peer.v1.HistoryQuery.to:type_name -> rootdiff.v1.Root
-	2, // 3: rootdiff.peer.v1.HistoryQuery.file:type_name -> rootdiff.peer.v1.HistoryFile
-	2, // 4: rootdiff.peer.v1.HistoryAnswer.files:type_name -> rootdiff.peer.v1.HistoryFile
-	1, // 5: rootdiff.peer.v1.History.Read:input_type -> rootdiff.peer.v1.HistoryQuery
-	3, // 6: rootdiff.peer.v1.History.Read:output_type -> rootdiff.peer.v1.HistoryAnswer
+	0, // 0: rootdiff.peer.v2.HistoryQuery.kind:type_name -> rootdiff.peer.v2.HistoryQuery.Kind
+	4, // 1: rootdiff.peer.v2.HistoryQuery.from:type_name -> rootdiff.v1.Root
+	4, // 2: rootdiff.peer.v2.HistoryQuery.to:type_name -> rootdiff.v1.Root
+	2, // 3: rootdiff.peer.v2.HistoryQuery.file:type_name -> rootdiff.peer.v2.HistoryFile
+	2, // 4: rootdiff.peer.v2.HistoryAnswer.files:type_name -> rootdiff.peer.v2.HistoryFile
+	1, // 5: rootdiff.peer.v2.History.Read:input_type -> rootdiff.peer.v2.HistoryQuery
+	3, // 6: rootdiff.peer.v2.History.Read:output_type -> rootdiff.peer.v2.HistoryAnswer
 	6, // [6:7] is the sub-list for method output_type
 	5, // [5:6] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name

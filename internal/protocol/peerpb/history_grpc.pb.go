@@ -19,7 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	History_Read_FullMethodName = "/rootdiff.peer.v1.History/Read"
+	History_Read_FullMethodName = "/rootdiff.peer.v2.History/Read"
 )
 
 // HistoryClient is the client API for History service.
@@ -106,7 +106,7 @@ type History_ReadServer = grpc.BidiStreamingServer[HistoryQuery, HistoryAnswer]
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var History_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "rootdiff.peer.v1.History",
+	ServiceName: "rootdiff.peer.v2.History",
 	HandlerType: (*HistoryServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

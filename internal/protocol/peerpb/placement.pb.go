@@ -2646,7 +2646,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v1\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\"\x8a\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\"\x8a\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2654,14 +2654,14 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06config\x18\x03 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12,\n" +
 	"\x12initial_node_count\x18\x04 \x01(\rR\x10initialNodeCount\x12&\n" +
 	"\x0finit_request_id\x18\x05 \x01(\tR\rinitRequestId\x122\n" +
-	"\x05nodes\x18\x06 \x03(\v2\x1c.rootdiff.peer.v1.NodeRecordR\x05nodes\x129\n" +
-	"\x06shards\x18\a \x03(\v2!.rootdiff.peer.v1.PlacementRecordR\x06shards\x12=\n" +
-	"\bmetadata\x18\b \x01(\v2!.rootdiff.peer.v1.PlacementRecordR\bmetadata\x12$\n" +
+	"\x05nodes\x18\x06 \x03(\v2\x1c.rootdiff.peer.v2.NodeRecordR\x05nodes\x129\n" +
+	"\x06shards\x18\a \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\x06shards\x12=\n" +
+	"\bmetadata\x18\b \x01(\v2!.rootdiff.peer.v2.PlacementRecordR\bmetadata\x12$\n" +
 	"\x0erelay_node_ids\x18\t \x03(\rR\frelayNodeIds\x122\n" +
 	"\x06tokens\x18\n" +
-	" \x01(\v2\x1a.rootdiff.peer.v1.TokenSetR\x06tokens\x12%\n" +
+	" \x01(\v2\x1a.rootdiff.peer.v2.TokenSetR\x06tokens\x12%\n" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
-	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v1.HoldSetR\x05holds\x12!\n" +
+	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\xde\x01\n" +
 	"\n" +
@@ -2670,7 +2670,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.rootdiff.v1.NodeStateR\x05state\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\x04R\x06diskId\x12H\n" +
-	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v1.PlacementRecordR\rinitialShards\"\xa4\x01\n" +
+	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\"\xa4\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
@@ -2678,26 +2678,26 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ftarget_node_ids\x18\x04 \x03(\rR\rtargetNodeIds\"]\n" +
 	"\bTokenSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
-	"\arecords\x18\x02 \x03(\v2\x1d.rootdiff.peer.v1.TokenRecordR\arecords\"X\n" +
+	"\arecords\x18\x02 \x03(\v2\x1d.rootdiff.peer.v2.TokenRecordR\arecords\"X\n" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
 	"secretHash\"\x90\x01\n" +
 	"\aHoldSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
-	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v1.HoldRecordR\arecords\x123\n" +
+	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v2.HoldRecordR\arecords\x123\n" +
 	"\x16expired_before_unix_ms\x18\x03 \x01(\x03R\x13expiredBeforeUnixMs\"\x88\x02\n" +
 	"\n" +
 	"HoldRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blimit_ms\x18\x02 \x01(\x04R\alimitMs\x12*\n" +
 	"\x11effective_unix_ms\x18\x03 \x01(\x03R\x0feffectiveUnixMs\x123\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x1b.rootdiff.peer.v1.HeldRangeR\x06ranges\x12\x0e\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x1b.rootdiff.peer.v2.HeldRangeR\x06ranges\x12\x0e\n" +
 	"\x02id\x18\x1e \x01(\x04R\x02id\x12\x1f\n" +
 	"\vname_hashes\x18\x1f \x03(\x06R\n" +
 	"nameHashes\x129\n" +
 	"\n" +
-	"open_slots\x18  \x03(\v2\x1a.rootdiff.peer.v1.OpenSlotR\topenSlots\"o\n" +
+	"open_slots\x18  \x03(\v2\x1a.rootdiff.peer.v2.OpenSlotR\topenSlots\"o\n" +
 	"\tHeldRange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x0ffrom_generation\x18\x02 \x01(\x04R\x0efromGeneration\x12#\n" +
@@ -2706,12 +2706,12 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12(\n" +
 	"\x10reported_unix_ms\x18\x02 \x01(\x03R\x0ereportedUnixMs\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12;\n" +
-	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v1.GroupProgressR\bprogress\x12'\n" +
+	"\bprogress\x18\x04 \x03(\v2\x1f.rootdiff.peer.v2.GroupProgressR\bprogress\x12'\n" +
 	"\x0fend_generations\x18\x05 \x03(\x04R\x0eendGenerations\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x06 \x01(\tR\n" +
 	"credential\x12I\n" +
-	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\x0eotherReportersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x0fother_reporters\x18\a \x03(\v2 .rootdiff.peer.v2.ConsumerRecordR\x0eotherReportersJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xe1\x03\n" +
 	"\rGroupProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x1e\n" +
@@ -2724,7 +2724,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\frewind_count\x18\x06 \x01(\x04R\vrewindCount\x12\x1f\n" +
 	"\vbatch_count\x18\a \x01(\x04R\n" +
 	"batchCount\x12B\n" +
-	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v1.FormerLeaseR\fformerLeases\x12/\n" +
+	"\rformer_leases\x18\b \x03(\v2\x1d.rootdiff.peer.v2.FormerLeaseR\fformerLeases\x12/\n" +
 	"\x11final_batch_count\x18\t \x01(\x04H\x00R\x0ffinalBatchCount\x88\x01\x01\x123\n" +
 	"\x16first_tracked_lease_id\x18\n" +
 	" \x01(\x04R\x13firstTrackedLeaseId\x123\n" +
@@ -2734,10 +2734,10 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12!\n" +
 	"\fmember_count\x18\x03 \x01(\rR\vmemberCount\x12G\n" +
-	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v1.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
+	"\bprogress\x18\x04 \x03(\v2+.rootdiff.peer.v2.GroupUpdate.ProgressEntryR\bprogress\x1a\\\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
-	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v1.GroupProgressR\x05value:\x028\x01\"\xb8\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.rootdiff.peer.v2.GroupProgressR\x05value:\x028\x01\"\xb8\x02\n" +
 	"\vFormerLease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vbatch_count\x18\x02 \x01(\x04R\n" +
@@ -2757,7 +2757,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"heartbeats\x18\x02 \x03(\v2\x1b.rootdiff.v1.GroupHeartbeatR\n" +
 	"heartbeats\"K\n" +
 	"\x10GroupAssignments\x127\n" +
-	"\aresults\x18\x01 \x03(\v2\x1d.rootdiff.peer.v1.GroupResultR\aresults\"u\n" +
+	"\aresults\x18\x01 \x03(\v2\x1d.rootdiff.peer.v2.GroupResultR\aresults\"u\n" +
 	"\vGroupResult\x12<\n" +
 	"\n" +
 	"assignment\x18\x01 \x01(\v2\x1c.rootdiff.v1.GroupAssignmentR\n" +
@@ -2766,26 +2766,26 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\rMetadataEntry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x124\n" +
-	"\x05delta\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12>\n" +
-	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x127\n" +
+	"\x05delta\x18\x03 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12>\n" +
+	"\tconsumers\x18\x04 \x03(\v2 .rootdiff.peer.v2.ConsumerRecordR\tconsumers\x127\n" +
 	"\x18consumer_horizon_unix_ms\x18\x05 \x01(\x03R\x15consumerHorizonUnixMs\x12H\n" +
 	"\x11removed_consumers\x18\x06 \x03(\v2\x1b.rootdiff.v1.ConsumerReportR\x10removedConsumers\x12B\n" +
-	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v1.GroupUpdateR\fgroupUpdates\x12B\n" +
-	"\rgroup_changes\x18\x14 \x03(\v2\x1d.rootdiff.peer.v1.GroupChangeR\fgroupChanges\x12*\n" +
+	"\rgroup_updates\x18\a \x03(\v2\x1d.rootdiff.peer.v2.GroupUpdateR\fgroupUpdates\x12B\n" +
+	"\rgroup_changes\x18\x14 \x03(\v2\x1d.rootdiff.peer.v2.GroupChangeR\fgroupChanges\x12*\n" +
 	"\x11migration_unix_ms\x18\x0f \x01(\x03R\x0fmigrationUnixMs\x12?\n" +
-	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\x12Q\n" +
-	"\x14removed_slot_records\x183 \x03(\v2\x1f.rootdiff.peer.v1.SlotRecordKeyR\x12removedSlotRecords\"\xa5\x02\n" +
+	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v2.SlotRecordR\vslotRecords\x12Q\n" +
+	"\x14removed_slot_records\x183 \x03(\v2\x1f.rootdiff.peer.v2.SlotRecordKeyR\x12removedSlotRecords\"\xa5\x02\n" +
 	"\x10MetadataSnapshot\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\x12>\n" +
-	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v1.ConsumerRecordR\tconsumers\x12?\n" +
-	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v1.SlotRecordR\vslotRecords\x125\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\x12>\n" +
+	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v2.ConsumerRecordR\tconsumers\x12?\n" +
+	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v2.SlotRecordR\vslotRecords\x125\n" +
 	"\x06groups\x18\n" +
-	" \x03(\v2\x1d.rootdiff.peer.v1.GroupRecordR\x06groups\"x\n" +
+	" \x03(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06groups\"x\n" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
-	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\x98\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\"\x98\x01\n" +
 	"\n" +
 	"NodeTarget\x12\x1d\n" +
 	"\n" +
@@ -2813,7 +2813,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"process_id\x18\x03 \x01(\x04R\tprocessIdJ\x04\b\x04\x10\x05\"]\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05state\"\x95\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\"\x95\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -2821,16 +2821,16 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\adisk_id\x18\x03 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x04 \x01(\x04R\tprocessId\x124\n" +
-	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v1.NodeReportR\x06report\x12#\n" +
+	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v2.NodeReportR\x06report\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
 	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
 	"\"\x9d\x02\n" +
 	"\fSyncResponse\x124\n" +
-	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
 	"isRecorded\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
-	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.AddressHintR\faddressHints\x129\n" +
+	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v2.AddressHintR\faddressHints\x129\n" +
 	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
 	"\x17_confirmation_offset_msJ\x04\b\x05\x10\x06\"\xea\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
@@ -2839,11 +2839,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
 	"\rknown_version\x18\x03 \x01(\x04R\fknownVersion\x12=\n" +
 	"\n" +
-	"heartbeats\x18\x04 \x03(\v2\x1d.rootdiff.peer.v1.SyncRequestR\n" +
+	"heartbeats\x18\x04 \x03(\v2\x1d.rootdiff.peer.v2.SyncRequestR\n" +
 	"heartbeats\x122\n" +
 	"\x15disconnected_node_ids\x18\x05 \x03(\rR\x13disconnectedNodeIds\"\xce\x01\n" +
 	"\x19ForwardHeartbeatsResponse\x124\n" +
-	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1f\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vinterval_ms\x18\x03 \x01(\rR\n" +
 	"intervalMs\x129\n" +
 	"\x16confirmation_offset_ms\x18\x04 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
@@ -2854,7 +2854,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12#\n" +
 	"\rknown_version\x18\x03 \x01(\x04R\fknownVersion\"i\n" +
 	"\x12FetchStateResponse\x124\n" +
-	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v1.ClusterStateR\x05delta\x12\x1d\n" +
+	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x02 \x01(\bR\thasLeader\"p\n" +
 	"\vAddressHint\x12\x17\n" +
@@ -2865,7 +2865,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
 	"\x10has_bootstrapped\x18\x02 \x01(\bR\x0fhasBootstrapped\x12;\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1f.rootdiff.peer.v1.ReplicaReportR\breplicas\x12&\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1f.rootdiff.peer.v2.ReplicaReportR\breplicas\x12&\n" +
 	"\x0ffree_disk_bytes\x18\x04 \x01(\x04R\rfreeDiskBytes\x12(\n" +
 	"\x10total_disk_bytes\x18\x05 \x01(\x04R\x0etotalDiskBytes\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
@@ -2874,7 +2874,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x12J\n" +
 	"\n" +
-	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v1.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
+	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v2.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
 	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x12,\n" +
 	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x12,\n" +
@@ -2910,16 +2910,16 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\fslot_version\x18\x1e \x01(\x04R\vslotVersion\x12'\n" +
 	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xf4\x05\n" +
 	"\tPlacement\x12Q\n" +
-	"\bIdentify\x12!.rootdiff.peer.v1.IdentifyRequest\x1a\".rootdiff.peer.v1.IdentifyResponse\x12E\n" +
-	"\x04Join\x12\x1d.rootdiff.peer.v1.JoinRequest\x1a\x1e.rootdiff.peer.v1.JoinResponse\x12E\n" +
-	"\x04Sync\x12\x1d.rootdiff.peer.v1.SyncRequest\x1a\x1e.rootdiff.peer.v1.SyncResponse\x12W\n" +
+	"\bIdentify\x12!.rootdiff.peer.v2.IdentifyRequest\x1a\".rootdiff.peer.v2.IdentifyResponse\x12E\n" +
+	"\x04Join\x12\x1d.rootdiff.peer.v2.JoinRequest\x1a\x1e.rootdiff.peer.v2.JoinResponse\x12E\n" +
+	"\x04Sync\x12\x1d.rootdiff.peer.v2.SyncRequest\x1a\x1e.rootdiff.peer.v2.SyncResponse\x12W\n" +
 	"\n" +
-	"FetchState\x12#.rootdiff.peer.v1.FetchStateRequest\x1a$.rootdiff.peer.v1.FetchStateResponse\x12l\n" +
-	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v1.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v1.ForwardHeartbeatsResponse\x12Y\n" +
-	"\x10CoordinateGroups\x12!.rootdiff.peer.v1.GroupHeartbeats\x1a\".rootdiff.peer.v1.GroupAssignments\x12L\n" +
-	"\vUpdateSlots\x12\x1d.rootdiff.peer.v1.SlotRequest\x1a\x1e.rootdiff.peer.v1.SlotResponse\x12G\n" +
-	"\tGetReport\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a\x1c.rootdiff.peer.v1.NodeReport\x12M\n" +
-	"\vConfirmDisk\x12\x1c.rootdiff.peer.v1.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"FetchState\x12#.rootdiff.peer.v2.FetchStateRequest\x1a$.rootdiff.peer.v2.FetchStateResponse\x12l\n" +
+	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v2.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v2.ForwardHeartbeatsResponse\x12Y\n" +
+	"\x10CoordinateGroups\x12!.rootdiff.peer.v2.GroupHeartbeats\x1a\".rootdiff.peer.v2.GroupAssignments\x12L\n" +
+	"\vUpdateSlots\x12\x1d.rootdiff.peer.v2.SlotRequest\x1a\x1e.rootdiff.peer.v2.SlotResponse\x12G\n" +
+	"\tGetReport\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a\x1c.rootdiff.peer.v2.NodeReport\x12M\n" +
+	"\vConfirmDisk\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_placement_proto_rawDescOnce sync.Once
@@ -2935,125 +2935,125 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
-	(*ClusterState)(nil),              // 0: rootdiff.peer.v1.ClusterState
-	(*NodeRecord)(nil),                // 1: rootdiff.peer.v1.NodeRecord
-	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v1.PlacementRecord
-	(*TokenSet)(nil),                  // 3: rootdiff.peer.v1.TokenSet
-	(*TokenRecord)(nil),               // 4: rootdiff.peer.v1.TokenRecord
-	(*HoldSet)(nil),                   // 5: rootdiff.peer.v1.HoldSet
-	(*HoldRecord)(nil),                // 6: rootdiff.peer.v1.HoldRecord
-	(*HeldRange)(nil),                 // 7: rootdiff.peer.v1.HeldRange
-	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v1.ConsumerRecord
-	(*GroupProgress)(nil),             // 9: rootdiff.peer.v1.GroupProgress
-	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v1.GroupUpdate
-	(*FormerLease)(nil),               // 11: rootdiff.peer.v1.FormerLease
-	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v1.GroupHeartbeats
-	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v1.GroupAssignments
-	(*GroupResult)(nil),               // 14: rootdiff.peer.v1.GroupResult
-	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v1.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v1.MetadataSnapshot
-	(*MembershipFile)(nil),            // 17: rootdiff.peer.v1.MembershipFile
-	(*NodeTarget)(nil),                // 18: rootdiff.peer.v1.NodeTarget
-	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v1.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v1.IdentifyResponse
-	(*JoinRequest)(nil),               // 21: rootdiff.peer.v1.JoinRequest
-	(*JoinResponse)(nil),              // 22: rootdiff.peer.v1.JoinResponse
-	(*SyncRequest)(nil),               // 23: rootdiff.peer.v1.SyncRequest
-	(*SyncResponse)(nil),              // 24: rootdiff.peer.v1.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 25: rootdiff.peer.v1.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 26: rootdiff.peer.v1.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 27: rootdiff.peer.v1.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 28: rootdiff.peer.v1.FetchStateResponse
-	(*AddressHint)(nil),               // 29: rootdiff.peer.v1.AddressHint
-	(*NodeReport)(nil),                // 30: rootdiff.peer.v1.NodeReport
-	(*ReplicaReport)(nil),             // 31: rootdiff.peer.v1.ReplicaReport
-	nil,                               // 32: rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	nil,                               // 33: rootdiff.peer.v1.NodeReport.HeldBytesEntry
+	(*ClusterState)(nil),              // 0: rootdiff.peer.v2.ClusterState
+	(*NodeRecord)(nil),                // 1: rootdiff.peer.v2.NodeRecord
+	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v2.PlacementRecord
+	(*TokenSet)(nil),                  // 3: rootdiff.peer.v2.TokenSet
+	(*TokenRecord)(nil),               // 4: rootdiff.peer.v2.TokenRecord
+	(*HoldSet)(nil),                   // 5: rootdiff.peer.v2.HoldSet
+	(*HoldRecord)(nil),                // 6: rootdiff.peer.v2.HoldRecord
+	(*HeldRange)(nil),                 // 7: rootdiff.peer.v2.HeldRange
+	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v2.ConsumerRecord
+	(*GroupProgress)(nil),             // 9: rootdiff.peer.v2.GroupProgress
+	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v2.GroupUpdate
+	(*FormerLease)(nil),               // 11: rootdiff.peer.v2.FormerLease
+	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v2.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v2.GroupAssignments
+	(*GroupResult)(nil),               // 14: rootdiff.peer.v2.GroupResult
+	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v2.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v2.MetadataSnapshot
+	(*MembershipFile)(nil),            // 17: rootdiff.peer.v2.MembershipFile
+	(*NodeTarget)(nil),                // 18: rootdiff.peer.v2.NodeTarget
+	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v2.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v2.IdentifyResponse
+	(*JoinRequest)(nil),               // 21: rootdiff.peer.v2.JoinRequest
+	(*JoinResponse)(nil),              // 22: rootdiff.peer.v2.JoinResponse
+	(*SyncRequest)(nil),               // 23: rootdiff.peer.v2.SyncRequest
+	(*SyncResponse)(nil),              // 24: rootdiff.peer.v2.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 25: rootdiff.peer.v2.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 26: rootdiff.peer.v2.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 27: rootdiff.peer.v2.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 28: rootdiff.peer.v2.FetchStateResponse
+	(*AddressHint)(nil),               // 29: rootdiff.peer.v2.AddressHint
+	(*NodeReport)(nil),                // 30: rootdiff.peer.v2.NodeReport
+	(*ReplicaReport)(nil),             // 31: rootdiff.peer.v2.ReplicaReport
+	nil,                               // 32: rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	nil,                               // 33: rootdiff.peer.v2.NodeReport.HeldBytesEntry
 	(*v1.ClusterConfig)(nil),          // 34: rootdiff.v1.ClusterConfig
 	(*v1.Node)(nil),                   // 35: rootdiff.v1.Node
 	(v1.NodeState)(0),                 // 36: rootdiff.v1.NodeState
 	(*v1.ShardPlacement)(nil),         // 37: rootdiff.v1.ShardPlacement
 	(*v1.Token)(nil),                  // 38: rootdiff.v1.Token
-	(*OpenSlot)(nil),                  // 39: rootdiff.peer.v1.OpenSlot
+	(*OpenSlot)(nil),                  // 39: rootdiff.peer.v2.OpenSlot
 	(*v1.ConsumerReport)(nil),         // 40: rootdiff.v1.ConsumerReport
 	(*v1.GroupHeartbeat)(nil),         // 41: rootdiff.v1.GroupHeartbeat
 	(*v1.GroupAssignment)(nil),        // 42: rootdiff.v1.GroupAssignment
 	(*v1.Error)(nil),                  // 43: rootdiff.v1.Error
-	(*GroupChange)(nil),               // 44: rootdiff.peer.v1.GroupChange
-	(*SlotRecord)(nil),                // 45: rootdiff.peer.v1.SlotRecord
-	(*SlotRecordKey)(nil),             // 46: rootdiff.peer.v1.SlotRecordKey
-	(*GroupRecord)(nil),               // 47: rootdiff.peer.v1.GroupRecord
-	(*SlotRequest)(nil),               // 48: rootdiff.peer.v1.SlotRequest
-	(*SlotResponse)(nil),              // 49: rootdiff.peer.v1.SlotResponse
+	(*GroupChange)(nil),               // 44: rootdiff.peer.v2.GroupChange
+	(*SlotRecord)(nil),                // 45: rootdiff.peer.v2.SlotRecord
+	(*SlotRecordKey)(nil),             // 46: rootdiff.peer.v2.SlotRecordKey
+	(*GroupRecord)(nil),               // 47: rootdiff.peer.v2.GroupRecord
+	(*SlotRequest)(nil),               // 48: rootdiff.peer.v2.SlotRequest
+	(*SlotResponse)(nil),              // 49: rootdiff.peer.v2.SlotResponse
 	(*v1.ConfirmDiskResponse)(nil),    // 50: rootdiff.v1.ConfirmDiskResponse
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	34, // 0: rootdiff.peer.v1.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
-	1,  // 1: rootdiff.peer.v1.ClusterState.nodes:type_name -> rootdiff.peer.v1.NodeRecord
-	2,  // 2: rootdiff.peer.v1.ClusterState.shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	2,  // 3: rootdiff.peer.v1.ClusterState.metadata:type_name -> rootdiff.peer.v1.PlacementRecord
-	3,  // 4: rootdiff.peer.v1.ClusterState.tokens:type_name -> rootdiff.peer.v1.TokenSet
-	5,  // 5: rootdiff.peer.v1.ClusterState.holds:type_name -> rootdiff.peer.v1.HoldSet
-	35, // 6: rootdiff.peer.v1.NodeRecord.node:type_name -> rootdiff.v1.Node
-	36, // 7: rootdiff.peer.v1.NodeRecord.state:type_name -> rootdiff.v1.NodeState
-	2,  // 8: rootdiff.peer.v1.NodeRecord.initial_shards:type_name -> rootdiff.peer.v1.PlacementRecord
-	37, // 9: rootdiff.peer.v1.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
-	4,  // 10: rootdiff.peer.v1.TokenSet.records:type_name -> rootdiff.peer.v1.TokenRecord
-	38, // 11: rootdiff.peer.v1.TokenRecord.token:type_name -> rootdiff.v1.Token
-	6,  // 12: rootdiff.peer.v1.HoldSet.records:type_name -> rootdiff.peer.v1.HoldRecord
-	7,  // 13: rootdiff.peer.v1.HoldRecord.ranges:type_name -> rootdiff.peer.v1.HeldRange
-	39, // 14: rootdiff.peer.v1.HoldRecord.open_slots:type_name -> rootdiff.peer.v1.OpenSlot
-	40, // 15: rootdiff.peer.v1.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	9,  // 16: rootdiff.peer.v1.ConsumerRecord.progress:type_name -> rootdiff.peer.v1.GroupProgress
-	8,  // 17: rootdiff.peer.v1.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v1.ConsumerRecord
-	11, // 18: rootdiff.peer.v1.GroupProgress.former_leases:type_name -> rootdiff.peer.v1.FormerLease
-	32, // 19: rootdiff.peer.v1.GroupUpdate.progress:type_name -> rootdiff.peer.v1.GroupUpdate.ProgressEntry
-	41, // 20: rootdiff.peer.v1.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 21: rootdiff.peer.v1.GroupAssignments.results:type_name -> rootdiff.peer.v1.GroupResult
-	42, // 22: rootdiff.peer.v1.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	43, // 23: rootdiff.peer.v1.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 24: rootdiff.peer.v1.MetadataEntry.delta:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 25: rootdiff.peer.v1.MetadataEntry.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	40, // 26: rootdiff.peer.v1.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 27: rootdiff.peer.v1.MetadataEntry.group_updates:type_name -> rootdiff.peer.v1.GroupUpdate
-	44, // 28: rootdiff.peer.v1.MetadataEntry.group_changes:type_name -> rootdiff.peer.v1.GroupChange
-	45, // 29: rootdiff.peer.v1.MetadataEntry.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	46, // 30: rootdiff.peer.v1.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v1.SlotRecordKey
-	0,  // 31: rootdiff.peer.v1.MetadataSnapshot.state:type_name -> rootdiff.peer.v1.ClusterState
-	8,  // 32: rootdiff.peer.v1.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v1.ConsumerRecord
-	45, // 33: rootdiff.peer.v1.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v1.SlotRecord
-	47, // 34: rootdiff.peer.v1.MetadataSnapshot.groups:type_name -> rootdiff.peer.v1.GroupRecord
-	0,  // 35: rootdiff.peer.v1.MembershipFile.state:type_name -> rootdiff.peer.v1.ClusterState
-	35, // 36: rootdiff.peer.v1.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 37: rootdiff.peer.v1.JoinResponse.state:type_name -> rootdiff.peer.v1.ClusterState
-	35, // 38: rootdiff.peer.v1.SyncRequest.node:type_name -> rootdiff.v1.Node
-	30, // 39: rootdiff.peer.v1.SyncRequest.report:type_name -> rootdiff.peer.v1.NodeReport
-	0,  // 40: rootdiff.peer.v1.SyncResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	29, // 41: rootdiff.peer.v1.SyncResponse.address_hints:type_name -> rootdiff.peer.v1.AddressHint
-	23, // 42: rootdiff.peer.v1.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v1.SyncRequest
-	0,  // 43: rootdiff.peer.v1.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	0,  // 44: rootdiff.peer.v1.FetchStateResponse.delta:type_name -> rootdiff.peer.v1.ClusterState
-	31, // 45: rootdiff.peer.v1.NodeReport.replicas:type_name -> rootdiff.peer.v1.ReplicaReport
-	33, // 46: rootdiff.peer.v1.NodeReport.held_bytes:type_name -> rootdiff.peer.v1.NodeReport.HeldBytesEntry
-	9,  // 47: rootdiff.peer.v1.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v1.GroupProgress
-	19, // 48: rootdiff.peer.v1.Placement.Identify:input_type -> rootdiff.peer.v1.IdentifyRequest
-	21, // 49: rootdiff.peer.v1.Placement.Join:input_type -> rootdiff.peer.v1.JoinRequest
-	23, // 50: rootdiff.peer.v1.Placement.Sync:input_type -> rootdiff.peer.v1.SyncRequest
-	27, // 51: rootdiff.peer.v1.Placement.FetchState:input_type -> rootdiff.peer.v1.FetchStateRequest
-	25, // 52: rootdiff.peer.v1.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v1.ForwardHeartbeatsRequest
-	12, // 53: rootdiff.peer.v1.Placement.CoordinateGroups:input_type -> rootdiff.peer.v1.GroupHeartbeats
-	48, // 54: rootdiff.peer.v1.Placement.UpdateSlots:input_type -> rootdiff.peer.v1.SlotRequest
-	18, // 55: rootdiff.peer.v1.Placement.GetReport:input_type -> rootdiff.peer.v1.NodeTarget
-	18, // 56: rootdiff.peer.v1.Placement.ConfirmDisk:input_type -> rootdiff.peer.v1.NodeTarget
-	20, // 57: rootdiff.peer.v1.Placement.Identify:output_type -> rootdiff.peer.v1.IdentifyResponse
-	22, // 58: rootdiff.peer.v1.Placement.Join:output_type -> rootdiff.peer.v1.JoinResponse
-	24, // 59: rootdiff.peer.v1.Placement.Sync:output_type -> rootdiff.peer.v1.SyncResponse
-	28, // 60: rootdiff.peer.v1.Placement.FetchState:output_type -> rootdiff.peer.v1.FetchStateResponse
-	26, // 61: rootdiff.peer.v1.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v1.ForwardHeartbeatsResponse
-	13, // 62: rootdiff.peer.v1.Placement.CoordinateGroups:output_type -> rootdiff.peer.v1.GroupAssignments
-	49, // 63: rootdiff.peer.v1.Placement.UpdateSlots:output_type -> rootdiff.peer.v1.SlotResponse
-	30, // 64: rootdiff.peer.v1.Placement.GetReport:output_type -> rootdiff.peer.v1.NodeReport
-	50, // 65: rootdiff.peer.v1.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	34, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	1,  // 1: rootdiff.peer.v2.ClusterState.nodes:type_name -> rootdiff.peer.v2.NodeRecord
+	2,  // 2: rootdiff.peer.v2.ClusterState.shards:type_name -> rootdiff.peer.v2.PlacementRecord
+	2,  // 3: rootdiff.peer.v2.ClusterState.metadata:type_name -> rootdiff.peer.v2.PlacementRecord
+	3,  // 4: rootdiff.peer.v2.ClusterState.tokens:type_name -> rootdiff.peer.v2.TokenSet
+	5,  // 5: rootdiff.peer.v2.ClusterState.holds:type_name -> rootdiff.peer.v2.HoldSet
+	35, // 6: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
+	36, // 7: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	2,  // 8: rootdiff.peer.v2.NodeRecord.initial_shards:type_name -> rootdiff.peer.v2.PlacementRecord
+	37, // 9: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	4,  // 10: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
+	38, // 11: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
+	6,  // 12: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
+	7,  // 13: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
+	39, // 14: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
+	40, // 15: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	9,  // 16: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
+	8,  // 17: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
+	11, // 18: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
+	32, // 19: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	41, // 20: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 21: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
+	42, // 22: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	43, // 23: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 24: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 25: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	40, // 26: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 27: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
+	44, // 28: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
+	45, // 29: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	46, // 30: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
+	0,  // 31: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 32: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	45, // 33: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	47, // 34: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
+	0,  // 35: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
+	35, // 36: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 37: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
+	35, // 38: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
+	30, // 39: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
+	0,  // 40: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	29, // 41: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
+	23, // 42: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
+	0,  // 43: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	0,  // 44: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	31, // 45: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
+	33, // 46: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	9,  // 47: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
+	19, // 48: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
+	21, // 49: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
+	23, // 50: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
+	27, // 51: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
+	25, // 52: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
+	12, // 53: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
+	48, // 54: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
+	18, // 55: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
+	18, // 56: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
+	20, // 57: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
+	22, // 58: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
+	24, // 59: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
+	28, // 60: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
+	26, // 61: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
+	13, // 62: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
+	49, // 63: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
+	30, // 64: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
+	50, // 65: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
 	57, // [57:66] is the sub-list for method output_type
 	48, // [48:57] is the sub-list for method input_type
 	48, // [48:48] is the sub-list for extension type_name

@@ -20,15 +20,15 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Placement_Identify_FullMethodName          = "/rootdiff.peer.v1.Placement/Identify"
-	Placement_Join_FullMethodName              = "/rootdiff.peer.v1.Placement/Join"
-	Placement_Sync_FullMethodName              = "/rootdiff.peer.v1.Placement/Sync"
-	Placement_FetchState_FullMethodName        = "/rootdiff.peer.v1.Placement/FetchState"
-	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v1.Placement/ForwardHeartbeats"
-	Placement_CoordinateGroups_FullMethodName  = "/rootdiff.peer.v1.Placement/CoordinateGroups"
-	Placement_UpdateSlots_FullMethodName       = "/rootdiff.peer.v1.Placement/UpdateSlots"
-	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v1.Placement/GetReport"
-	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v1.Placement/ConfirmDisk"
+	Placement_Identify_FullMethodName          = "/rootdiff.peer.v2.Placement/Identify"
+	Placement_Join_FullMethodName              = "/rootdiff.peer.v2.Placement/Join"
+	Placement_Sync_FullMethodName              = "/rootdiff.peer.v2.Placement/Sync"
+	Placement_FetchState_FullMethodName        = "/rootdiff.peer.v2.Placement/FetchState"
+	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v2.Placement/ForwardHeartbeats"
+	Placement_CoordinateGroups_FullMethodName  = "/rootdiff.peer.v2.Placement/CoordinateGroups"
+	Placement_UpdateSlots_FullMethodName       = "/rootdiff.peer.v2.Placement/UpdateSlots"
+	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v2.Placement/GetReport"
+	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v2.Placement/ConfirmDisk"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -403,7 +403,7 @@ func _Placement_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec fu
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Placement_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "rootdiff.peer.v1.Placement",
+	ServiceName: "rootdiff.peer.v2.Placement",
 	HandlerType: (*PlacementServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{

@@ -403,7 +403,7 @@ var File_internal_protocol_peerpb_slot_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_slot_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/slot.proto\x12\x10rootdiff.peer.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"\xf3\x02\n" +
+	"#internal/protocol/peerpb/slot.proto\x12\x10rootdiff.peer.v2\x1a\x1dapi/rootdiff/v1/replica.proto\"\xf3\x02\n" +
 	"\n" +
 	"SlotRecord\x123\n" +
 	"\x06report\x18\x01 \x01(\v2\x1b.rootdiff.v1.ConsumerReportR\x06report\x12\x16\n" +
@@ -454,22 +454,22 @@ func file_internal_protocol_peerpb_slot_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_peerpb_slot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_peerpb_slot_proto_goTypes = []any{
-	(*SlotRecord)(nil),                // 0: rootdiff.peer.v1.SlotRecord
-	(*SlotRecordKey)(nil),             // 1: rootdiff.peer.v1.SlotRecordKey
-	(*OpenSlot)(nil),                  // 2: rootdiff.peer.v1.OpenSlot
-	(*SlotRequest)(nil),               // 3: rootdiff.peer.v1.SlotRequest
-	(*SlotResponse)(nil),              // 4: rootdiff.peer.v1.SlotResponse
+	(*SlotRecord)(nil),                // 0: rootdiff.peer.v2.SlotRecord
+	(*SlotRecordKey)(nil),             // 1: rootdiff.peer.v2.SlotRecordKey
+	(*OpenSlot)(nil),                  // 2: rootdiff.peer.v2.OpenSlot
+	(*SlotRequest)(nil),               // 3: rootdiff.peer.v2.SlotRequest
+	(*SlotResponse)(nil),              // 4: rootdiff.peer.v2.SlotResponse
 	(*v1.ConsumerReport)(nil),         // 5: rootdiff.v1.ConsumerReport
 	(*v1.ReopenSlotRequest)(nil),      // 6: rootdiff.v1.ReopenSlotRequest
 	(*v1.ReportConsumerResponse)(nil), // 7: rootdiff.v1.ReportConsumerResponse
 	(*v1.ReopenSlotResponse)(nil),     // 8: rootdiff.v1.ReopenSlotResponse
 }
 var file_internal_protocol_peerpb_slot_proto_depIdxs = []int32{
-	5, // 0: rootdiff.peer.v1.SlotRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	5, // 1: rootdiff.peer.v1.SlotRequest.report:type_name -> rootdiff.v1.ConsumerReport
-	6, // 2: rootdiff.peer.v1.SlotRequest.reopen:type_name -> rootdiff.v1.ReopenSlotRequest
-	7, // 3: rootdiff.peer.v1.SlotResponse.report:type_name -> rootdiff.v1.ReportConsumerResponse
-	8, // 4: rootdiff.peer.v1.SlotResponse.reopen:type_name -> rootdiff.v1.ReopenSlotResponse
+	5, // 0: rootdiff.peer.v2.SlotRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	5, // 1: rootdiff.peer.v2.SlotRequest.report:type_name -> rootdiff.v1.ConsumerReport
+	6, // 2: rootdiff.peer.v2.SlotRequest.reopen:type_name -> rootdiff.v1.ReopenSlotRequest
+	7, // 3: rootdiff.peer.v2.SlotResponse.report:type_name -> rootdiff.v1.ReportConsumerResponse
+	8, // 4: rootdiff.peer.v2.SlotResponse.reopen:type_name -> rootdiff.v1.ReopenSlotResponse
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name

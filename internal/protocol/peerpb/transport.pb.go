@@ -314,7 +314,7 @@ var File_internal_protocol_peerpb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_transport_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/transport.proto\x12\x10rootdiff.peer.v1\"\x9a\x01\n" +
+	"(internal/protocol/peerpb/transport.proto\x12\x10rootdiff.peer.v2\"\x9a\x01\n" +
 	"\x0eTransportHello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -324,7 +324,7 @@ const file_internal_protocol_peerpb_transport_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x04 \x01(\rR\btoNodeId\"\x8a\x02\n" +
 	"\x0eTransportBatch\x126\n" +
-	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v1.TransportHelloR\x05hello\x12#\n" +
+	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v2.TransportHelloR\x05hello\x12#\n" +
 	"\rmessage_class\x18\x02 \x01(\rR\fmessageClass\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x03 \x01(\x06R\tprocessId\x12#\n" +
@@ -333,13 +333,13 @@ const file_internal_protocol_peerpb_transport_proto_rawDesc = "" +
 	"\x19acknowledgement_requested\x18\x06 \x01(\bR\x18acknowledgementRequested\"\x1a\n" +
 	"\x18TransportAcknowledgement\"d\n" +
 	"\x16TransportSnapshotChunk\x126\n" +
-	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v1.TransportHelloR\x05hello\x12\x12\n" +
+	"\x05hello\x18\x01 \x01(\v2 .rootdiff.peer.v2.TransportHelloR\x05hello\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"7\n" +
 	"\x19TransportSnapshotProgress\x12\x1a\n" +
 	"\bfinished\x18\x01 \x01(\bR\bfinished2\xdc\x01\n" +
 	"\tTransport\x12b\n" +
-	"\x0eStreamMessages\x12 .rootdiff.peer.v1.TransportBatch\x1a*.rootdiff.peer.v1.TransportAcknowledgement(\x010\x01\x12k\n" +
-	"\x0eStreamSnapshot\x12(.rootdiff.peer.v1.TransportSnapshotChunk\x1a+.rootdiff.peer.v1.TransportSnapshotProgress(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"\x0eStreamMessages\x12 .rootdiff.peer.v2.TransportBatch\x1a*.rootdiff.peer.v2.TransportAcknowledgement(\x010\x01\x12k\n" +
+	"\x0eStreamSnapshot\x12(.rootdiff.peer.v2.TransportSnapshotChunk\x1a+.rootdiff.peer.v2.TransportSnapshotProgress(\x010\x01B@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_transport_proto_rawDescOnce sync.Once
@@ -355,19 +355,19 @@ func file_internal_protocol_peerpb_transport_proto_rawDescGZIP() []byte {
 
 var file_internal_protocol_peerpb_transport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_protocol_peerpb_transport_proto_goTypes = []any{
-	(*TransportHello)(nil),            // 0: rootdiff.peer.v1.TransportHello
-	(*TransportBatch)(nil),            // 1: rootdiff.peer.v1.TransportBatch
-	(*TransportAcknowledgement)(nil),  // 2: rootdiff.peer.v1.TransportAcknowledgement
-	(*TransportSnapshotChunk)(nil),    // 3: rootdiff.peer.v1.TransportSnapshotChunk
-	(*TransportSnapshotProgress)(nil), // 4: rootdiff.peer.v1.TransportSnapshotProgress
+	(*TransportHello)(nil),            // 0: rootdiff.peer.v2.TransportHello
+	(*TransportBatch)(nil),            // 1: rootdiff.peer.v2.TransportBatch
+	(*TransportAcknowledgement)(nil),  // 2: rootdiff.peer.v2.TransportAcknowledgement
+	(*TransportSnapshotChunk)(nil),    // 3: rootdiff.peer.v2.TransportSnapshotChunk
+	(*TransportSnapshotProgress)(nil), // 4: rootdiff.peer.v2.TransportSnapshotProgress
 }
 var file_internal_protocol_peerpb_transport_proto_depIdxs = []int32{
-	0, // 0: rootdiff.peer.v1.TransportBatch.hello:type_name -> rootdiff.peer.v1.TransportHello
-	0, // 1: rootdiff.peer.v1.TransportSnapshotChunk.hello:type_name -> rootdiff.peer.v1.TransportHello
-	1, // 2: rootdiff.peer.v1.Transport.StreamMessages:input_type -> rootdiff.peer.v1.TransportBatch
-	3, // 3: rootdiff.peer.v1.Transport.StreamSnapshot:input_type -> rootdiff.peer.v1.TransportSnapshotChunk
-	2, // 4: rootdiff.peer.v1.Transport.StreamMessages:output_type -> rootdiff.peer.v1.TransportAcknowledgement
-	4, // 5: rootdiff.peer.v1.Transport.StreamSnapshot:output_type -> rootdiff.peer.v1.TransportSnapshotProgress
+	0, // 0: rootdiff.peer.v2.TransportBatch.hello:type_name -> rootdiff.peer.v2.TransportHello
+	0, // 1: rootdiff.peer.v2.TransportSnapshotChunk.hello:type_name -> rootdiff.peer.v2.TransportHello
+	1, // 2: rootdiff.peer.v2.Transport.StreamMessages:input_type -> rootdiff.peer.v2.TransportBatch
+	3, // 3: rootdiff.peer.v2.Transport.StreamSnapshot:input_type -> rootdiff.peer.v2.TransportSnapshotChunk
+	2, // 4: rootdiff.peer.v2.Transport.StreamMessages:output_type -> rootdiff.peer.v2.TransportAcknowledgement
+	4, // 5: rootdiff.peer.v2.Transport.StreamSnapshot:output_type -> rootdiff.peer.v2.TransportSnapshotProgress
 	4, // [4:6] is the sub-list for method output_type
 	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

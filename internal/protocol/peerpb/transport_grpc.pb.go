@@ -19,8 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Transport_StreamMessages_FullMethodName = "/rootdiff.peer.v1.Transport/StreamMessages"
-	Transport_StreamSnapshot_FullMethodName = "/rootdiff.peer.v1.Transport/StreamSnapshot"
+	Transport_StreamMessages_FullMethodName = "/rootdiff.peer.v2.Transport/StreamMessages"
+	Transport_StreamSnapshot_FullMethodName = "/rootdiff.peer.v2.Transport/StreamSnapshot"
 )
 
 // TransportClient is the client API for Transport service.
@@ -138,7 +138,7 @@ type Transport_StreamSnapshotServer = grpc.BidiStreamingServer[TransportSnapshot
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Transport_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "rootdiff.peer.v1.Transport",
+	ServiceName: "rootdiff.peer.v2.Transport",
 	HandlerType: (*TransportServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

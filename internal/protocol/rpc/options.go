@@ -27,6 +27,7 @@ func NewDialOptions() []grpc.DialOption {
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(NewDialer(nil)),
+		grpc.WithPerRPCCredentials(protocolVersionCredentials{}),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.3, MaxDelay: 200 * time.Millisecond},
 			MinConnectTimeout: HandshakeTimeout,

@@ -15,9 +15,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-const protocolVersion = 1
+const protocolVersion = wire.LatestFormatVersion
 
 // Config configures NewGRPC. NodeID, ClusterID and Resolve are required.
 type Config struct {

@@ -9,7 +9,11 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
@@ -301,6 +305,9 @@ func (s *supervisor) adoptSession(session *session) {
 
 func (s *supervisor) handleDialFailure(err error) {
 	s.discardQueue()
+	if status.Code(err) == codes.Unimplemented {
+		err = apierror.Convert(err) // That explains the peer's release.
+	}
 	// A stalled stream contradicts a refusal: it would have been reset.
 	if errors.Is(err, syscall.ECONNREFUSED) && s.current == nil {
 		s.reportEvent(PeerGone, err)

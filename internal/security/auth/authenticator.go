@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/tap"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
@@ -26,7 +26,7 @@ type Authenticator struct {
 	// CheckTokenState, unless nil, fails while LookupToken may have missed a revocation. No token is then accepted.
 	CheckTokenState func() error
 	// CheckHeaders, unless nil, can refuse a gRPC call before its credential is examined.
-	CheckHeaders func(method string, headers metadata.MD) error
+	CheckHeaders tap.ServerInHandle
 }
 
 var (

@@ -64,7 +64,7 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 // checkHeaders refuses a call before gRPC buffers its request, which precedes a unary interceptor.
 func (a *Authenticator) checkHeaders(ctx context.Context, info *tap.Info) (context.Context, error) {
 	if a.CheckHeaders != nil {
-		if err := a.CheckHeaders(info.FullMethodName, info.Header); err != nil {
+		if _, err := a.CheckHeaders(ctx, info); err != nil {
 			return ctx, err
 		}
 	}

@@ -85,7 +85,7 @@ func (p Principal) CheckOperations(operations []wire.Operation) error {
 	}
 	for index := range operations {
 		right := Write
-		// A check without a condition reveals nothing. Clients of release 0.1.0 send one as their fence.
+		// A check without a condition reveals nothing.
 		if operations[index].Kind == wire.OperationCheck && operations[index].Condition != wire.ConditionNone {
 			right = Read
 		}

@@ -5,6 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
@@ -46,6 +50,9 @@ func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
 	}
 	defer connection.Close()
 	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{})
+	if status.Code(err) == codes.Unimplemented {
+		topology, err = listNodesOfEarlierRelease(ctx, connection)
+	}
 	if err != nil {
 		return err
 	}
@@ -63,4 +70,14 @@ func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
 		}
 	}
 	return nil
+}
+
+// listNodesOfEarlierRelease serves the upgrade tests, whose nodes have only the public services. The call waits for silent nodes.
+func listNodesOfEarlierRelease(ctx context.Context, connection *grpc.ClientConn) (*rootdiffv1.Topology, error) {
+	response, err := rootdiffv1.NewAdminClient(connection).Status(ctx, &rootdiffv1.StatusRequest{})
+	topology := &rootdiffv1.Topology{Version: response.GetTopologyVersion()}
+	for _, node := range response.GetNodes() {
+		topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: node.Id, GrpcAddress: node.GrpcAddress})
+	}
+	return topology, err
 }
