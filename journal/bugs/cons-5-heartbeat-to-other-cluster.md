@@ -22,3 +22,4 @@
 - **Cost:** One header per call, and one field in the answer to a report, which earlier clients ignore. After a restore, a running client that cannot
   move to the new cluster, as with one node, gets `unavailable` in place of `unauthenticated`, as it does without tokens. A refused topology request asks up to five more nodes.
   A refused call, and a report to a node of an earlier release, costs one small topology request.
+- **Resolution:** Closed in format version 4 ([design](../cluster-identity.md)). An earlier release lacks every service that the Go client calls, and its `unauthenticated` counts as `unavailable`. A current node compares the cluster ID before the token. `TestEarlierReleaseEndsNoCall`, `TestMemberOutlivesAnotherClusterThatRefusesItsToken`.

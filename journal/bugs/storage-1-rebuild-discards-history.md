@@ -50,3 +50,4 @@
 - Entries are no copy of a version without the shard state that precedes them, or without the publish that follows them. A removal discards those.
 - A diverged store is never a source, since its roots cannot be told from the right ones.
 - **Not shown on real processes:** Two independent testers (models) found no regression in drains and removals, but neither reached a removal that had to keep its entries. Only the project's tests cover that path.
+- **Resolution:** Closed in format version 4 ([design](../one-protocol-version.md)). No node runs in an earlier format, so a rebuild or a removal always keeps the unflushed entries.

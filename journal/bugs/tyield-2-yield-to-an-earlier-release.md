@@ -6,3 +6,4 @@
 - **Fix:** Before format version 3, the former leader waits 4 s instead of 2 s. On real processes, the longest gaps were then 6.5 s in writes and 4.1 s in reads, in one run. Not yielding before format version 3 would keep the reads, but would stop the writes for the whole fault, even with fast disks.
 - **Test:** `TestYieldToAnEarlierReleaseSucceedsWithASlowVoter` fails without the fix. With syncs of 1.4 s the election still fails in the simulator; `TestYieldToAnEarlierReleaseSucceedsWithAVerySlowVoter` expects that failure.
 - **Cost:** Before format version 3, if a follower fails during that election, the shard has no leader for 2 s longer.
+- **Resolution:** Closed in format version 4 ([design](../one-protocol-version.md)). No successor can run an earlier release.

@@ -122,7 +122,7 @@ func TestGroupKeepsShardsAndCursorsAcrossCoordinators(t *testing.T) {
 	shardsByMember := log.waitForBalance("a", "b", "c")
 	require.Zero(t, log.writeAndAwaitEvents())
 
-	var status upgradeStatus
+	var status struct{ Metadata struct{ Leader uint32 } }
 	c.decodeOutput(t, &status, "status")
 	c.Kill(c.FindNodeIndex(status.Metadata.Leader))
 	require.Zero(t, log.writeAndAwaitEvents())

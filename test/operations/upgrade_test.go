@@ -3,292 +3,220 @@
 package operations
 
 import (
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
+	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
-	"github.com/fourwinds-freight/rootdiff/test/planted"
 )
 
-// releasedCommit is version 0.1.0.
-const releasedCommit = "8618c2c"
-
-// programs holds the paths of two builds of rootdiff. The current one has small limits, so it merges files constantly.
-type programs struct{ released, current string }
-
-func buildPrograms(t *testing.T) programs {
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", releasedCommit+"^{commit}").Run() != nil {
-		output, err := exec.CommandContext(t.Context(), "git", "rev-parse", "--is-shallow-repository").CombinedOutput()
-		require.Equal(t, "true\n", string(output), "the Git history lacks the released commit %s: %v", releasedCommit, err)
-		t.Skipf("this shallow clone lacks the released commit %s; run git fetch --unshallow", releasedCommit)
-	}
-	directory := t.TempDir()
-	built := programs{filepath.Join(directory, "released"), filepath.Join(directory, "current")}
-	script := `git -C ../.. archive "$1" | tar -x -C "$2" && go build -C "$2" -trimpath -o "$3" ./cmd/rootdiff`
-	output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", releasedCommit, t.TempDir(), built.released).CombinedOutput()
-	require.NoError(t, err, string(output))
-	require.NoError(t, planted.Build(built.current, []string{failpoint.SmallLimits}))
-	return built
-}
-
-// archive is a model of the keys under archivePrefix, with its contents at some old roots.
-type archive struct {
-	*cluster
-	store    *client.Client
-	random   *rand.Rand
-	contents map[string]string
-	versions []archiveVersion
-}
-
-type archiveVersion struct {
-	contents map[string]string
-	roots    []client.ShardRoot
-	// mayBeRefused marks expired roots. Each replica has dropped different ones, so any page of their diffs may be refused.
-	mayBeRefused bool
-}
-
-const archivePrefix = "archive/"
-
-// addVersion adds, updates and deletes keys on the shards that the checker does not use, and records the roots.
-func (a *archive) addVersion(writeCount int) {
-	ctx := a.newContext()
-	checkResult := func(_ client.WriteResult, err error) { assert.NoError(a.t, err) }
-	for range writeCount {
-		key := fmt.Sprint(archivePrefix, a.random.IntN(40_000))
-		switch {
-		case keyspace.LocateKey([]byte(key), shardCount) < checkedShardCount:
-		case a.random.IntN(5) == 0:
-			delete(a.contents, key)
-			require.NoError(a.t, a.store.DeleteAsync(ctx, []byte(key), checkResult))
-		default:
-			a.contents[key] = strings.Repeat(fmt.Sprint(a.random.Uint64()), a.random.IntN(20))
-			require.NoError(a.t, a.store.PutAsync(ctx, []byte(key), []byte(a.contents[key]), checkResult))
-		}
-	}
-	require.NoError(a.t, a.store.Flush(ctx))
-	roots, err := a.store.ListShards(ctx)
-	require.NoError(a.t, err)
-	a.versions = append(a.versions, archiveVersion{contents: maps.Clone(a.contents), roots: roots[checkedShardCount:]})
-}
-
-// verifyDiffs requires that a snapshot, and the diff from each recorded version, has exactly the changed keys.
-func (a *archive) verifyDiffs() {
-	snapshot := archiveVersion{contents: map[string]string{}}
-	for shard := checkedShardCount; shard < shardCount; shard++ {
-		snapshot.roots = append(snapshot.roots, client.ShardRoot{Shard: uint32(shard)})
-	}
-	for index, version := range append([]archiveVersion{snapshot}, a.versions...) {
-		require.NoError(a.t, a.checkVersionDiffs(index, version))
-	}
-}
-
-func (a *archive) checkVersionDiffs(index int, version archiveVersion) error {
-	contents, isRead := maps.Clone(version.contents), map[uint32]bool{}
-	for _, root := range version.roots {
-		options := client.DiffOptions{Shard: root.Shard, From: root.Cursor, Prefixes: [][]byte{[]byte(archivePrefix)}, OldValues: true}
-		err := a.store.Diff(a.newContext(), options, func(page client.Page) error {
-			for _, change := range page.Changes {
-				key := string(change.Key)
-				oldValue, existed := contents[key]
-				if existed == (change.Kind == client.ChangeAdd) || oldValue != string(change.OldValue) || change.Kind == client.ChangeUpdate && oldValue == string(change.Value) {
-					return fmt.Errorf("version %d: unexpected %s of key %s", index, change.Kind, key)
-				}
-				contents[key] = string(change.Value)
-				if change.Kind == client.ChangeDelete {
-					delete(contents, key)
-				}
-			}
-			return nil
-		})
-		isRead[root.Shard] = err == nil
-		if err != nil && (!version.mayBeRefused || !errors.Is(err, client.ErrResnapshotRequired)) {
-			return err
-		}
-	}
-	isUnread := func(key, _ string) bool { return !isRead[keyspace.LocateKey([]byte(key), shardCount)] }
-	expected := maps.Clone(a.contents)
-	maps.DeleteFunc(expected, isUnread)
-	maps.DeleteFunc(contents, isUnread)
-	if !maps.Equal(expected, contents) {
-		return fmt.Errorf("version %d: the diffs lead to %d keys, expected %d with other contents", index, len(contents), len(expected))
-	}
-	return nil
-}
-
-type upgradeStatus struct {
-	FormatVersion uint32 `json:"format_version"`
-	Metadata      struct{ Leader uint32 }
-	Problems      []string
-}
-
-// upgradeFixture is a cluster whose nodes start the program that a symbolic link names.
-type upgradeFixture struct {
-	*cluster
-	programs
-	linkPath string
-}
-
-func startReleasedCluster(t *testing.T, built programs, config localcluster.Config) *upgradeFixture {
-	config.Binary = filepath.Join(t.TempDir(), "rootdiff")
-	require.NoError(t, os.Symlink(built.released, config.Binary))
-	return &upgradeFixture{startCluster(t, config), built, config.Binary}
-}
-
-func (f *upgradeFixture) restartWith(index int, program string) {
-	require.NoError(f.t, f.Terminate(index))
-	require.NoError(f.t, os.Remove(f.linkPath))
-	require.NoError(f.t, os.Symlink(program, f.linkPath))
-	require.NoError(f.t, f.Restart(index))
-	require.NoError(f.t, f.WaitUntilReady(f.newContext()))
-}
-
-func (f *upgradeFixture) getStatus(t require.TestingT) (status upgradeStatus) {
-	f.decodeOutput(t, &status, "status")
-	return status
-}
-
-func (f *upgradeFixture) waitForLatestFormat() {
-	f.waitUntil(func(collect *assert.CollectT) {
-		assert.EqualValues(collect, wire.LatestFormatVersion, f.getStatus(collect).FormatVersion)
-	})
-}
-
-// runReleased runs the released program to its end.
-func (f *upgradeFixture) runReleased(arguments ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 30*time.Second)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, f.released, arguments...).CombinedOutput()
-	require.NoError(f.t, ctx.Err(), "%v: %s", arguments, output)
-	return string(output), err
-}
-
-// verifyReleasedClient writes, reads and diffs through the released program's Go client.
-func (f *upgradeFixture) verifyReleasedClient() {
-	key, value := "", fmt.Sprint(time.Now().UnixNano())
-	for suffix := 0; key == "" || keyspace.LocateKey([]byte(key), shardCount) != shardCount-1; suffix++ {
-		key = fmt.Sprint("released/", suffix)
-	}
-	for index, arguments := range [][]string{{"put", key, value}, {"get", key}, {"diff", fmt.Sprint(shardCount - 1), "--prefix", "released/"}} {
-		output, err := f.runReleased(append(arguments, "--endpoints", strings.Join(f.Endpoints(), ","))...)
-		require.NoError(f.t, err, output)
-		require.True(f.t, index == 0 || strings.Contains(output, value), "%v: %s", arguments, output)
-	}
-}
-
-// TestUpgradeFromRelease runs before the parallel tests, because its time limit covers diffs, which get only spare CPU.
-func TestUpgradeFromRelease(t *testing.T) {
+// TestUpgradeFromReleases runs before the parallel tests, because its time limits cover diffs, which get only spare CPU.
+func TestUpgradeFromReleases(t *testing.T) {
 	built := buildPrograms(t)
-	t.Run("metadata leader first", func(t *testing.T) { testRollingUpgrade(t, built, true) })
-	t.Run("metadata leader last", func(t *testing.T) { testRollingUpgrade(t, built, false) })
-	t.Run("dead node and downgrade", func(t *testing.T) { testFormatSwitch(t, built) })
-	t.Run("new commands", func(t *testing.T) { testNewCommandsBeforeUpgrade(t, built) })
+	run := func(name string, formatVersion int, config localcluster.Config, test func(*upgradeFixture)) {
+		t.Run(fmt.Sprintf("format_%d/%s", formatVersion, name), func(t *testing.T) {
+			config.ShardCount = cmp.Or(config.ShardCount, shardCount)
+			test(startReleasedCluster(t, built.released[formatVersion-1], built.current, config))
+		})
+	}
+	run("conversion_under_load", 1, localcluster.Config{}, (*upgradeFixture).testConversionUnderLoad)
+	run("unread_damage", 1, localcluster.Config{ShardCount: 1}, (*upgradeFixture).testUnreadDamage)
+	run("unread_damage_of_sole_replica", 1, localcluster.Config{NodeCount: 2, ShardCount: 1, ReplicaCount: 1}, (*upgradeFixture).testUnreadDamageOfSoleReplica)
+	for formatVersion := 1; formatVersion <= len(built.released); formatVersion++ {
+		run("refusals", formatVersion, localcluster.Config{}, (*upgradeFixture).testRefusals)
+		run("kills", formatVersion, localcluster.Config{}, (*upgradeFixture).testKillsUnderLoadAndDuringMigration)
+		run("move", formatVersion, localcluster.Config{NodeCount: 4}, (*upgradeFixture).testKillDuringMove)
+		run("repair", formatVersion, localcluster.Config{}, (*upgradeFixture).testKillDuringRepair)
+		if formatVersion < len(built.released) {
+			run("partial_upgrade", formatVersion, localcluster.Config{}, func(f *upgradeFixture) { f.testKillDuringPartialUpgrade(built.released[formatVersion:]) })
+		}
+		if formatVersion >= wire.FormatVersion2 {
+			run("consumers", formatVersion, localcluster.Config{Retention: consumerRetention}, (*upgradeFixture).testHoldsAndGroupCursors)
+		}
+	}
 }
 
-// The first release cannot list the keys that changed and changed back, and ignores the consumer names of a token.
-func testNewCommandsBeforeUpgrade(t *testing.T, built programs) {
-	f := startReleasedCluster(t, built, localcluster.Config{ShardCount: shardCount})
-	inputPath, undoPath := filepath.Join(t.TempDir(), "parcels.csv"), filepath.Join(t.TempDir(), "undo")
-	require.NoError(t, os.WriteFile(inputPath, []byte("key,value\nparcels/1,loaded\n"), 0o600))
-	f.requireExitCode(0, "import", inputPath, "--undo-file", undoPath)
-	f.requireExitCode(0, "get", "parcels/1")
-	f.requireExitCode(0, "undo", undoPath, "--force", "--undo-file", os.DevNull)
-	f.requireExitCode(3, "get", "parcels/1")
-	f.requireExitCode(5, "token", "create", "billing-2", "--consumer", "billing")
-}
-
-func testRollingUpgrade(t *testing.T, built programs, isLeaderFirst bool) {
-	f := startReleasedCluster(t, built, localcluster.Config{ShardCount: shardCount})
-	data := &archive{cluster: f.cluster, store: f.newClient(), random: rand.New(rand.NewPCG(1, 2)), contents: map[string]string{}}
-	data.addVersion(80_000)
-	data.addVersion(10_000)
+func (f *upgradeFixture) testConversionUnderLoad() {
+	f.addPlainVersion(80_000)
+	f.addPlainVersion(10_000)
+	f.stopAll(false)
+	f.finishUpgrade(f.current)
 	f.runUnderLoad(func() {
-		order := []int{0, 1, 2}
-		leaderIndex := f.FindNodeIndex(f.getStatus(t).Metadata.Leader)
-		order[0], order[leaderIndex] = order[leaderIndex], order[0]
-		if !isLeaderFirst {
-			slices.Reverse(order)
+		for range 3 {
+			f.addVersion(4000)
 		}
-		for _, index := range order {
-			f.requireExitCode(0, "node", "safe-to-stop", f.formatID(index), "--wait", "1m")
-			require.LessOrEqual(t, f.getStatus(t).FormatVersion, uint32(wire.FormatVersion1))
-			f.restartWith(index, f.current)
-			data.addVersion(4000)
-			f.verifyReleasedClient()
-		}
-		f.waitForLatestFormat()
-		data.addVersion(4000)
-		data.verifyDiffs()
+		f.verifyDiffs()
 	})
 	for range 3 {
-		data.addVersion(20_000)
+		f.addVersion(20_000)
 	}
-	data.verifyDiffs()
-	f.verifyReleasedClient()
-	assert.Zero(t, f.sumMetric("rootdiff_damaged_replicas_total")+f.sumMetric("rootdiff_diverged_replicas_total"))
-	assert.Equal(t, 3.0*wire.LatestFormatVersion, f.sumMetric("rootdiff_format_version"))
-
-	for index := range f.Nodes() {
-		f.Kill(index)
-	}
-	for index := range f.Nodes() {
-		require.NoError(t, f.Restart(index))
-	}
-	require.NoError(t, f.WaitUntilReady(f.newContext()))
-	data.verifyDiffs()
+	f.verifyData()
+	assert.Equal(f.t, 3.0*wire.LatestFormatVersion, f.sumMetric("rootdiff_format_version"))
+	f.stopAll(true)
+	f.finishUpgrade(f.current)
+	f.verifyDiffs()
 }
 
-func testFormatSwitch(t *testing.T, built programs) {
-	f := startReleasedCluster(t, built, localcluster.Config{NodeCount: 4})
-	f.restartWith(1, f.current)
-	f.restartWith(1, f.released) // A downgrade works before the switch.
-	f.Kill(3)
-	for index := range 3 {
-		f.waitUntil(func(collect *assert.CollectT) { assert.NotZero(collect, f.getStatus(collect).Metadata.Leader) })
-		f.restartWith(index, f.current)
+func (f *upgradeFixture) testKillsUnderLoadAndDuringMigration() {
+	token, err := f.admin.CreateToken(f.newContext(), &v1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
+	require.NoError(f.t, err)
+	keyedWrite := &v1.PutRequest{Key: []byte("once"), Value: []byte("first"), Options: &v1.WriteOptions{IdempotencyKey: "once"}}
+	expected, err := f.plain.Put(f.newContext(), keyedWrite)
+	require.NoError(f.t, err)
+	_, err = f.plain.Put(f.newContext(), &v1.PutRequest{Key: keyedWrite.Key, Value: []byte("second")})
+	require.NoError(f.t, err)
+	f.addPlainVersion(10_000)
+	f.addPlainVersion(4000)
+	stopCounters, verifyCounters := f.startCounters()
+	f.stopAll(true)
+	stopCounters()
+	// The kills span the exchange of the directories, the replay, the first elections and the migration of the metadata.
+	for delay := 5 * time.Millisecond; delay < 2*time.Second; delay += delay / 2 {
+		f.startWith(f.current, f.listIndexes()...)
+		time.Sleep(delay)
+		f.stopAll(true)
 	}
-	time.Sleep(4 * time.Second)
-	f.waitUntil(func(collect *assert.CollectT) {
-		status := f.getStatus(collect)
-		require.EqualValues(t, wire.FormatVersion1, status.FormatVersion)
-		assert.Contains(collect, strings.Join(status.Problems, "\n"), "waits for 1 nodes that are down or run an earlier release, such as node "+f.formatID(3))
-	})
-	f.requireExitCode(0, "node", "remove", f.formatID(3), "--force", "--wait", "1m")
-	f.waitForLatestFormat()
-	assert.Regexp(t, `(?m)^\d+ .* live .* 3 +\S+$`, f.requireExitCode(0, "node", "list"))
+	f.finishUpgrade(f.current)
+	verifyCounters()
+	f.verifyData()
 
-	require.NoError(t, f.Terminate(0))
-	node := f.Nodes()[0]
-	output, err := f.runReleased(node.Argv[1:]...)
-	require.Error(t, err)
-	assert.Contains(t, output, "expected format version 1, actual 3")
-	var violation error
-	if strings.Contains(output, "empty the data directory") {
-		violation = errors.New("the earlier release advises emptying an intact data directory")
+	actual, err := f.plain.Put(f.newContext(), keyedWrite)
+	require.NoError(f.t, err)
+	require.Equal(f.t, expected.Generation, actual.Generation)
+	reader, err := client.New(client.Config{Endpoints: f.Endpoints(), Token: token.Secret})
+	require.NoError(f.t, err)
+	defer reader.Close()
+	record, err := reader.Get(f.newContext(), keyedWrite.Key)
+	require.NoError(f.t, err)
+	require.Equal(f.t, "second", string(record.Value))
+	_, err = reader.Put(f.newContext(), keyedWrite.Key, nil)
+	require.ErrorIs(f.t, err, client.ErrPermissionDenied)
+}
+
+// killUnderLoadAndUpgrade runs disturb under load, kills all nodes, and requires that nothing is lost.
+func (f *upgradeFixture) killUnderLoadAndUpgrade(disturb func()) {
+	f.addPlainVersion(10_000)
+	f.addPlainVersion(4000)
+	stopCounters, verifyCounters := f.startCounters()
+	disturb()
+	f.stopAll(true)
+	stopCounters()
+	f.finishUpgrade(f.current)
+	verifyCounters()
+	f.verifyData()
+}
+
+func (f *upgradeFixture) testKillDuringMove() {
+	drained := f.Nodes()[3]
+	f.killUnderLoadAndUpgrade(func() {
+		_, err := f.admin.Drain(f.newContext(), &v1.DrainRequest{NodeId: drained.ID})
+		require.NoError(f.t, err)
+		f.waitForStatus(func(status *v1.StatusResponse) bool { return status.MovingShardCount > 0 })
+	})
+	f.waitForStatus(func(status *v1.StatusResponse) bool {
+		return status.IsHealthy && status.Nodes[drained.ID-1].ReplicaCount == 0
+	})
+	f.verifyDiffs()
+}
+
+func (f *upgradeFixture) testKillDuringRepair() {
+	wiped := f.Nodes()[2]
+	f.killUnderLoadAndUpgrade(func() {
+		f.Kill(2)
+		require.NoError(f.t, os.RemoveAll(wiped.DataDirectory))
+		f.startWith(f.released, 2)
+		require.Eventually(f.t, func() bool {
+			entries, _ := os.ReadDir(filepath.Join(wiped.DataDirectory, "shards"))
+			return len(entries) > 0
+		}, waitTimeout, time.Millisecond)
+	})
+}
+
+// testKillDuringPartialUpgrade leaves one node on each of laterPrograms, which are released ones.
+func (f *upgradeFixture) testKillDuringPartialUpgrade(laterPrograms []string) {
+	f.killUnderLoadAndUpgrade(func() {
+		for index, program := range laterPrograms {
+			require.NoError(f.t, f.Terminate(index+1))
+			f.startWith(program, index+1)
+			require.NoError(f.t, f.WaitUntilReady(f.newContext()))
+		}
+	})
+}
+
+// testRefusals upgrades one node at a time, against the instructions, so that each version meets the other.
+func (f *upgradeFixture) testRefusals() {
+	const versionRefusal, releaseRefusal = "expected protocol version 4, actual 3 or earlier", "the node runs an earlier release"
+	f.addPlainVersion(2000)
+	for _, arguments := range [][]string{{"put", "key", "value"}, {"status"}, {"token", "create", "billing-2", "--consumer", "billing"}} {
+		assert.Contains(f.t, f.requireExitCode(5, append(arguments, "--timeout=2s")...), releaseRefusal)
 	}
-	knownbug.ExpectFailure(t, "K3", violation)
-	arguments := slices.Clone(node.Argv[1:])
-	arguments[slices.Index(arguments, node.DataDirectory)] = t.TempDir()
-	output, err = f.runReleased(arguments...)
-	require.Error(t, err)
-	assert.Contains(t, output, "the cluster uses format version 3")
-	f.restartWith(0, f.current)
-	require.NoError(t, f.WaitUntilReplicated(f.newContext()))
+	// An earlier release examines the token before the name of the service.
+	foreignClient, err := client.New(client.Config{Endpoints: f.Endpoints(), Token: "unknown", Timeout: 2 * time.Second})
+	require.NoError(f.t, err)
+	_, err = foreignClient.Get(f.t.Context(), []byte("key"))
+	require.ErrorIs(f.t, err, client.ErrUnavailable)
+	require.NoError(f.t, foreignClient.Close())
+
+	require.NoError(f.t, f.Terminate(2))
+	f.startWith(f.current, 2)
+	f.waitForLog(2, releaseRefusal)
+	f.waitForLog(2, versionRefusal)
+	f.addPlainVersion(2000) // The other two nodes keep their quorum.
+	f.stopAll(false)
+	f.finishUpgrade(f.current)
+	f.verifyData()
+
+	output, err := f.runReleased("put", "key", "value")
+	require.Error(f.t, err)
+	assert.Contains(f.t, output, versionRefusal)
+	f.requireExitCode(3, "get", "key")
+
+	require.NoError(f.t, f.Terminate(1))
+	node := f.Nodes()[1]
+	expectedFiles := readFiles(f.t, node.DataDirectory)
+	output, err = f.runReleased(node.Argv[1:]...)
+	require.Error(f.t, err)
+	assert.Contains(f.t, output, "not a directory")
+	assert.NotContains(f.t, output, "empty the data directory")
+	require.True(f.t, maps.Equal(expectedFiles, readFiles(f.t, node.DataDirectory)), "the released program has changed a file")
+
+	require.NoError(f.t, os.RemoveAll(node.DataDirectory))
+	require.NoError(f.t, os.Truncate(node.LogPath, 0))
+	f.startWith(f.released, 1)
+	f.waitForLog(1, versionRefusal)
+	f.startWith(f.current, 1)
+	require.NoError(f.t, f.WaitUntilReady(f.newContext()))
+	f.verifyData()
+}
+
+func (f *upgradeFixture) waitForLog(index int, text string) {
+	f.waitUntil(func(collect *assert.CollectT) {
+		log, err := os.ReadFile(f.Nodes()[index].LogPath)
+		assert.NoError(collect, err)
+		assert.Contains(collect, string(log), text)
+	})
+}
+
+func readFiles(t *testing.T, directory string) map[string]string {
+	contentsByPath := map[string]string{}
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		var contents []byte
+		if err == nil && !entry.IsDir() {
+			contents, err = os.ReadFile(path)
+		}
+		contentsByPath[path] = string(contents)
+		return err
+	}))
+	return contentsByPath
 }

@@ -1,0 +1,111 @@
+//go:build cluster
+
+package operations
+
+import (
+	"context"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+)
+
+const consumerRetention = 10 * time.Second
+
+// followWithReleased runs the released "follow" with arguments until it has the last version and has reported that.
+func (f *upgradeFixture) followWithReleased(arguments ...string) {
+	path := filepath.Join(f.t.TempDir(), "changes")
+	output, err := os.Create(path)
+	require.NoError(f.t, err)
+	defer output.Close()
+	command := exec.CommandContext(f.newContext(), f.released, slices.Concat([]string{"follow", "-o", "json", "--endpoints", f.Endpoints()[0]}, arguments)...)
+	command.Stdout = output
+	require.NoError(f.t, command.Start())
+	f.waitUntil(func(collect *assert.CollectT) {
+		lines, err := os.ReadFile(path)
+		assert.NoError(collect, err)
+		for _, root := range f.versions[len(f.versions)-1].roots {
+			assert.True(collect, strings.Contains(string(lines), string(root.Cursor)), "shard %d", root.Shard)
+		}
+	})
+	time.Sleep(2500 * time.Millisecond)
+	require.NoError(f.t, command.Process.Signal(syscall.SIGTERM))
+	require.NoError(f.t, command.Wait())
+}
+
+// testHoldsAndGroupCursors requires that a held consumer and a held group resume from the cursors that they had before the
+// upgrade, once the retention has passed and the history around those cursors has expired.
+func (f *upgradeFixture) testHoldsAndGroupCursors() {
+	f.addPlainVersion(4000)
+	unheldVersion := f.versions[0]
+	f.addPlainVersion(2000)
+	heldVersion := f.versions[1]
+	var consumers sync.WaitGroup
+	for flag, name := range map[string]string{"--name": "search", "--group": "billing"} {
+		consumers.Go(func() {
+			f.followWithReleased(flag, name)
+			f.requireReleasedSuccess("consumer", "hold", name, "--limit", "1h")
+		})
+	}
+	consumers.Wait()
+	f.addPlainVersion(2000)
+	f.stopAll(true)
+	f.finishUpgrade(f.current)
+	assert.Regexp(f.t, `(?ms)^billing .* 1h0m0s .*^search .* 1h0m0s `, f.requireExitCode(0, "consumer", "list"))
+
+	for deadline := time.Now().Add(2 * consumerRetention); time.Now().Before(deadline); time.Sleep(300 * time.Millisecond) {
+		f.addVersion(1000)
+	}
+	f.waitForExpiry(unheldVersion)
+	f.stopAll(true)
+	f.finishUpgrade(f.current)
+	f.versions = []archiveVersion{heldVersion}
+	f.verifyDiffs()
+
+	cursors := map[uint32]client.Cursor{}
+	for _, root := range heldVersion.roots {
+		cursors[root.Shard] = root.Cursor
+	}
+	loadCursors := func(context.Context) (map[uint32]client.Cursor, error) { return maps.Clone(cursors), nil }
+	for _, options := range []client.FollowOptions{{ConsumerName: "search", LoadCursors: loadCursors}, {Group: "billing", StoreCursors: true}} {
+		f.verifyResumption(options, heldVersion)
+	}
+}
+
+// verifyResumption requires that a consumer with the copy of version gets exactly the later changes, without a snapshot.
+func (f *upgradeFixture) verifyResumption(options client.FollowOptions, version archiveVersion) {
+	contents, caughtUpShards := maps.Clone(version.contents), map[uint32]bool{}
+	options.Concurrency = 1
+	require.NoError(f.t, f.store.Follow(f.newContext(), options, func(_ context.Context, batch *client.Batch) error {
+		if batch.Shard < checkedShardCount {
+			return nil
+		}
+		assert.False(f.t, batch.SnapshotBegin, "shard %d", batch.Shard)
+		for _, change := range batch.Changes {
+			_, existed := contents[string(change.Key)]
+			assert.Equal(f.t, existed, change.Kind != client.ChangeAdd, "%s of key %s", change.Kind, change.Key)
+			contents[string(change.Key)] = string(change.Value)
+			if change.Kind == client.ChangeDelete {
+				delete(contents, string(change.Key))
+			}
+		}
+		if batch.CaughtUp {
+			caughtUpShards[batch.Shard] = true
+		}
+		if len(caughtUpShards) == shardCount-checkedShardCount {
+			return client.StopFollow(nil)
+		}
+		return nil
+	}))
+	require.True(f.t, maps.Equal(f.contents, contents), "the copy has %d keys, expected %d with other contents", len(contents), len(f.contents))
+}
