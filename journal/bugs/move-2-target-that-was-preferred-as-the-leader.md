@@ -6,3 +6,5 @@
 - **Fix:** A promoted target that leads stays last until its move ends. In the metadata group and in shards, it replaces the preferred leader only if no other node can.
 - **Test:** `TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeader` and `TestMetadataMoveIsAbandonedAfterItsTargetWasTheLeastLoadedCandidate` fail without the fix. `TestMetadataMoveIsAbandonedAfterItsTargetWasTheOnlyCandidate` expects the remaining failure.
 - **Cost:** If the target leads the metadata group for 2 s and the move has not ended, the leadership changes once more.
+
+**Resolution.** The placement stores a move's targets (`target_node_ids`), so a target can be the preferred leader like any other node. `TestMetadataMoveIsAbandonedAfterItsTargetWasTheOnlyCandidate` is an ordinary test. See [joint consensus](../joint-consensus.md).
