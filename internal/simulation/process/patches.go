@@ -60,12 +60,15 @@ var RuntimePatches = []overlay.Patch{
 	insertAfter("runtime/time.go", "func time_runtimeNano() int64 {", "if !simulation.isInitialized { return 1 }"),
 	insertAfter("runtime/proc.go", "close(main_init_done)", "simulation.isInitialized = true"),
 
-	// The seed decides every random draw. Real time and the garbage collector decide nothing.
+	// The seed decides every random draw. Real time, the addresses of channels and the garbage collector decide nothing.
 	insertAfter("runtime/rand.go", "func rand() uint64 {", "if getg().bubble != nil { return drawSimulatedRandom() }"),
 	replaceText("runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
 	replaceText("runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"),
 	replaceText("runtime/time.go", "t.rand = cheaprand()", "t.rand = rand32()"),
 	replaceText("runtime/time.go", "if gp.preemptStop {", "if gp.preemptStop && gp.bubble == nil {"),
+	insertAfter("runtime/chan.go", "type hchan struct {", "serialNumber uintptr"),
+	insertAfter("runtime/chan.go", "c.bubble = b", "simulation.channelCount++; c.serialNumber = simulation.channelCount"),
+	insertAfter("runtime/select.go", "func (c *hchan) sortkey() uintptr {", "if c.serialNumber != 0 { return c.serialNumber }"),
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	insertAfter("runtime/mgc.go", "func GC() {", "if getg().bubble != nil { return }"),
 	replaceText("runtime/mgc.go", "if poolcleanup != nil {", "if false {"),

@@ -26,6 +26,7 @@ var simulation struct {
 	// lockYieldInterval is the mean number of mutex acquisitions per goroutine switch, or 0 for none.
 	lockYieldInterval uint64
 	switchCount       uint64
+	channelCount      uintptr
 	now               int64
 	// Until isInitialized the monotonic clock is constant, so the origins that packages store are equal in all runs.
 	isInitialized bool
