@@ -35,6 +35,7 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 		r.cluster.Retention = 8 * time.Second
 		options := StartCluster(t, r.cluster).GetCheckOptions()
 		options.Duration, options.Faults, options.WriteRate = r.duration, r.faults, 100*options.ShardCount
+		options.LargeValueBytes = 4 << 10
 		var err error
 		recording, err = check.Record(t.Context(), options)
 		require.NoError(t, err)

@@ -20,6 +20,11 @@ func replaceText(path, oldText, newText string) overlay.Patch {
 	return overlay.Patch{Path: "$GOROOT/src/" + path, Old: oldText, New: newText}
 }
 
+// replaceMapHashes makes a file of the map implementation call hashKey.
+func replaceMapHashes(name string) overlay.Patch {
+	return overlay.Patch{Path: "$GOROOT/src/internal/runtime/maps/" + name, Old: "typ.Hasher(", New: "hashKey(typ, ", ReplacesAll: true}
+}
+
 // RuntimePatches connect testdata/simulation.go to the runtime.
 var RuntimePatches = []overlay.Patch{
 	{Path: "$GOROOT/src/runtime/simulation.go", New: runtimeSource},
@@ -73,6 +78,14 @@ var RuntimePatches = []overlay.Patch{
 	insertAfter("runtime/mgc.go", "func GC() {", "if getg().bubble != nil { return }"),
 	replaceText("runtime/mgc.go", "if poolcleanup != nil {", "if false {"),
 	insertAfter("crypto/tls/cache.go", "func (wcc *weakCertCache) newCert(der []byte) (*x509.Certificate, error) {", "if wcc != nil { return x509.ParseCertificate(der) }"),
+
+	// All keys that are addresses collide, so their order is that of their insertion, as for the children of a context.
+	replaceMapHashes("map.go"), replaceMapHashes("table.go"), replaceMapHashes("runtime.go"), replaceMapHashes("runtime_fast64.go"),
+	replaceText("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", `const maxTableCapacity = 32768
+		func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
+			if kind := typ.Key.Kind(); kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan { return seed }
+			return typ.Hasher(key, seed)
+		}`),
 
 	// A cleanup would run outside the bubble, where virtual time does not wait for the mutexes that it holds.
 	insertAfter("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "if getg().bubble != nil { return Cleanup{} }"),

@@ -11,8 +11,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
-// handoverTimeout is the time within which a half-dead node loses its work.
-const handoverTimeout = 10 * time.Second
+const (
+	// handoverTimeout is the time within which a half-dead node loses its work.
+	handoverTimeout = 10 * time.Second
+	// healthWindow is the period whose delays decide whether a node is unhealthy.
+	healthWindow = 5 * time.Second
+)
 
 // degradeNode makes one node half-dead by alternating setFault(true) for faultTime with setFault(false) for
 // normalTime, or without interruption if normalTime is 0. It records a failure unless the node's work moves.
@@ -83,6 +87,11 @@ func newDiskFault(fault DiskFault, faultTime, normalTime time.Duration) func(*in
 
 // stallSpaceQuery blocks a call that no request needs, on all nodes. They must stay ready.
 func (f *injection) stallSpaceQuery() (err error) {
+	// The delays of the previous fault can still make a node unhealthy.
+	wait.Sleep(f.ctx, healthWindow)
+	if err := f.awaitPath(f.ctx, "/readyz"); err != nil {
+		return err
+	}
 	members := f.listMembers()
 	for _, index := range members {
 		err = errors.Join(err, f.GetDisk(index).SetFault(FaultStalledSpaceQuery, true))

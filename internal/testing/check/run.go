@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,7 +48,9 @@ type Options struct {
 	ShardCount int
 	// WriteRate is the number of pipelined writes per second over all shards.
 	WriteRate int
-	Progress  io.Writer
+	// LargeValueBytes is the size of the large values, which decides most of the cost of a run. 0 means 48 KiB.
+	LargeValueBytes int
+	Progress        io.Writer
 
 	// These fields describe a local cluster. Empty Faults means all that Binary supports.
 	Binary                  string
@@ -133,6 +136,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	recording.run.logProgress("validating")
 	return recording.Validate()
 }
 
@@ -194,7 +198,6 @@ func Record(ctx context.Context, options Options) (_ *Recording, err error) {
 
 // Validate is the second half of Run.
 func (recording *Recording) Validate() (*Report, error) {
-	recording.run.logProgress("validating")
 	report := Validate(recording.run.history)
 	if !report.Passed {
 		return report, recording.run.saveFailure(report, recording.logs)
@@ -203,6 +206,7 @@ func (recording *Recording) Validate() (*Report, error) {
 }
 
 func newRun(options Options) *run {
+	options.LargeValueBytes = cmp.Or(options.LargeValueBytes, defaultLargeValueBytes)
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}

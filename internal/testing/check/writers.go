@@ -17,8 +17,8 @@ const (
 	// smallKeyCount keys per shard give a tree of three levels.
 	smallKeyCount = 800
 	// The large values of a shard add up to several diff pages.
-	largeKeyCount   = 64
-	largeValueBytes = 48 << 10
+	largeKeyCount          = 64
+	defaultLargeValueBytes = 48 << 10
 	// largeWriteRate is per shard and second.
 	largeWriteRate = 6
 	registerCount  = 3
@@ -143,9 +143,9 @@ func (w *pipelinedWriter) buildRequest() (q *request, chainValue Hash) {
 	index := w.random.IntN([]int{16, smallKeyCount}[w.random.IntN(2)])
 	switch choice := w.random.IntN(100); {
 	case w.writeCount < largeKeyCount:
-		q.addOperation(Operation{Key: w.formatKey("large", w.writeCount)}, w.newValue(w.random, largeValueBytes))
+		q.addOperation(Operation{Key: w.formatKey("large", w.writeCount)}, w.newValue(w.random, w.LargeValueBytes))
 	case w.random.IntN(w.WriteRate) < largeWriteRate*len(w.shards):
-		q.addOperation(Operation{Key: w.formatKey("large", w.random.IntN(largeKeyCount))}, w.newValue(w.random, largeValueBytes))
+		q.addOperation(Operation{Key: w.formatKey("large", w.random.IntN(largeKeyCount))}, w.newValue(w.random, w.LargeValueBytes))
 	case choice < 2: // This write repairs a chain that a refusal broke.
 		chainValue = q.addOperation(Operation{Key: w.formatKey("chain", 0)}, w.newValue(w.random, 0))
 	case choice < 40:

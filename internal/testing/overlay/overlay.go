@@ -13,7 +13,11 @@ import (
 
 // Patch replaces the only occurrence of Old in a file. With an empty Old, it adds a file whose contents are New.
 // Path is relative to the module's root, or starts with $GOROOT.
-type Patch struct{ Path, Old, New string }
+type Patch struct {
+	Path, Old, New string
+	// ReplacesAll permits several occurrences.
+	ReplacesAll bool
+}
 
 // ApplyPatches returns the root of the module, and the contents of the changed files by absolute path.
 func ApplyPatches(patches []Patch) (moduleRoot string, files map[string]string, err error) {
@@ -35,10 +39,10 @@ func ApplyPatches(patches []Patch) (moduleRoot string, files map[string]string, 
 			}
 			files[path] = string(data)
 		}
-		if count := strings.Count(files[path], patch.Old); count != 1 {
+		if count := strings.Count(files[path], patch.Old); count == 0 || count > 1 && !patch.ReplacesAll {
 			return "", nil, fmt.Errorf("%s: expected 1 occurrence of %q, actual %d; update the patch", path, patch.Old, count)
 		}
-		files[path] = strings.Replace(files[path], patch.Old, patch.New, 1)
+		files[path] = strings.ReplaceAll(files[path], patch.Old, patch.New)
 	}
 	return moduleRoot, files, nil
 }
