@@ -40,9 +40,9 @@ func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool, now ti
 	if !isLatest {
 		return nil
 	}
-	isChanged := receipt.BatchNumber > state.CursorBatchNumber && g.storeCursor(state, receipt.Cursor)
+	isChanged := receipt.BatchNumber > state.CursorBatchNumber && g.storeCursor(state, receipt.Cursor, receipt.StartsSnapshot)
 	if isChanged {
-		state.CursorBatchNumber, state.StartsSnapshot = receipt.BatchNumber, receipt.StartsSnapshot
+		state.CursorBatchNumber = receipt.BatchNumber
 	}
 	if !receipt.StartsSnapshot && receipt.BatchNumber > state.ConfirmedBatchNumber {
 		state.ConfirmedBatchNumber, isChanged = receipt.BatchNumber, true
@@ -71,8 +71,7 @@ func (g *group) confirmOwnCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor st
 		return apierror.New(apierror.InvalidArgument, "shard %d: the cluster stores the cursors of group %q, which confirms only those of its own batches",
 			info.Shard, g.id.Name)
 	case heartbeat.IsConfirmation && isOlder, !heartbeat.IsConfirmation && !g.mayWrite(heartbeat.Member, index):
-	case g.storeCursor(state, cursor):
-		state.StartsSnapshot = false
+	case g.storeCursor(state, cursor, false):
 		if state.Cursor != oldCursor && (heartbeat.IsConfirmation || heartbeat.IsLeaving || isOlder) {
 			g.markUnsaved(state)
 		}
@@ -81,17 +80,18 @@ func (g *group) confirmOwnCursor(heartbeat *rootdiffv1.GroupHeartbeat, cursor st
 }
 
 // storeCursor stores a valid cursor, and reports whether it fits. If it does not, its batches are repeated in the next lease.
-func (g *group) storeCursor(state *shardState, cursor string) bool {
+func (g *group) storeCursor(state *shardState, cursor string, startsSnapshot bool) bool {
 	cursor = replacePrefixes(cursor, nil)
 	if !g.reserveCursorBytes(state.Cursor, cursor) {
 		return false
 	}
-	generation := getOldestGeneration(cursor)
-	// No root is superseded before an earlier one, so the time stays valid while the cursor advances.
-	if generation < state.Generation || state.Cursor == "" {
+	info, _ := client.ParseCursor(client.Cursor(cursor))
+	generation, isInSnapshot := info.GetOldestGeneration(), startsSnapshot || info.InSnapshot
+	// No root is superseded before an earlier one, so the time stays valid while the cursor advances. A snapshot needs no earlier root.
+	if generation < state.Generation || state.Cursor == "" || isInSnapshot && generation != state.Generation {
 		state.CurrentUnixMs = 0
 	}
-	state.Cursor, state.Generation = cursor, generation
+	state.Cursor, state.Generation, state.StartsSnapshot, state.IsInSnapshot = cursor, generation, startsSnapshot, isInSnapshot
 	return true
 }
 
@@ -121,11 +121,6 @@ func (g *group) findOverdueShard(heartbeat *rootdiffv1.GroupHeartbeat, held held
 		}
 	}
 	return nil
-}
-
-func getOldestGeneration(cursor string) uint64 {
-	info, _ := client.ParseCursor(client.Cursor(cursor)) // The generation of "" is 0.
-	return info.GetOldestGeneration()
 }
 
 // replacePrefixes takes a valid cursor, or "" for none.

@@ -33,12 +33,15 @@ func (g *group) describeGroup(generations timeline, now time.Time) *rootdiffv1.C
 // or the zero time if there is none. Unless isKnown, there may be an earlier one.
 func (s *shardState) dateCursor(generations timeline, now time.Time) (behindSince time.Time, isKnown bool) {
 	supersededAt, isExact := generations.findSupersededTime(s.Shard, s.Generation)
+	hasConfirmation := s.Cursor != "" && !s.StartsSnapshot
 	switch {
+	case s.IsInSnapshot && s.Generation > 0 && (s.CurrentUnixMs != 0 || supersededAt.IsZero()):
+		s.CurrentUnixMs = cmp.Or(s.CurrentUnixMs, now.UnixMilli())
 	case supersededAt.IsZero():
 		if isExact && s.Cursor != "" && len(generations) > 0 {
 			s.CurrentUnixMs = generations[len(generations)-1].takenAt.UnixMilli()
 		}
-		return supersededAt, isExact && s.Cursor != ""
+		return supersededAt, isExact && hasConfirmation
 	case s.Cursor == "":
 		s.CurrentUnixMs = cmp.Or(s.CurrentUnixMs, now.UnixMilli()) // A snapshot needs no earlier root, so its lag starts now.
 	case isExact:
@@ -46,7 +49,7 @@ func (s *shardState) dateCursor(generations timeline, now time.Time) (behindSinc
 	case s.CurrentUnixMs == 0:
 		return supersededAt, false
 	}
-	return time.UnixMilli(s.CurrentUnixMs), s.Cursor != ""
+	return time.UnixMilli(s.CurrentUnixMs), hasConfirmation
 }
 
 // expectsConfirmation reports whether unconfirmed changes of the shard at index count as lag. For a shard without

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // runRound advances the clock by a second, and does what the Service does in each round.
@@ -69,6 +71,25 @@ func TestGroupWithoutMembersIsNeverCurrent(t *testing.T) {
 		}
 		require.False(t, status.IsOnline, ending)
 	}
+}
+
+func TestShardIsBehindUntilItsSnapshotIsConfirmed(t *testing.T) {
+	h := newHarness(t, 1)
+	p := h.startProcess("a", false)
+	h.runRound(5)
+	start := p.leases.GetLease(0).NewReceipt(buildCursor(0, 5))
+	start.StartsSnapshot = true
+	middle := client.CursorInfo{InSnapshot: true, LastKey: []byte("k"), TargetPosition: client.Position{Epoch: 1, Generation: 5}}
+	for index, receipt := range []wire.Receipt{start, p.leases.GetLease(0).NewReceipt(string(middle.GetCursor()))} {
+		require.NoError(t, h.confirm(receipt.String()))
+		h.runRound(5)
+		status := h.getStatus()
+		require.EqualValues(t, 1, status.BehindShardCount)
+		require.EqualValues(t, 1000*(index+1), status.LagMs)
+		require.Equal(t, receipt.StartsSnapshot, status.IsLagUnknown)
+	}
+	require.NoError(t, h.confirm(p.deliverBatch(0, 5)))
+	require.Zero(t, h.getStatus().BehindShardCount)
 }
 
 func TestUnconfirmedShardLagsUnlessConfirmationIsOptional(t *testing.T) {

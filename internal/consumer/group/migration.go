@@ -49,7 +49,8 @@ func Migrate(consumers []*peerpb.ConsumerRecord, state *peerpb.ClusterState, mig
 					shard.CurrentUnixMs = min(shard.CurrentUnixMs, supersededUnixMs)
 				}
 			}
-			shard.Generation = getOldestGeneration(shard.Cursor)
+			info, _ := client.ParseCursor(client.Cursor(shard.Cursor)) // The generation of "" is 0.
+			shard.Generation, shard.IsInSnapshot = info.GetOldestGeneration(), info.InSnapshot
 			record.Shards = append(record.Shards, shard)
 		}
 		records = append(records, record)

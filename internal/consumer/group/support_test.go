@@ -23,6 +23,11 @@ func buildCursor(shard uint32, generation uint64) string {
 	return string((&client.Doorbell{Shard: shard, Position: client.Position{Epoch: 1, Generation: generation}}).Cursor())
 }
 
+func getOldestGeneration(cursor string) uint64 {
+	info, _ := client.ParseCursor(client.Cursor(cursor)) // The generation of "" is 0.
+	return info.GetOldestGeneration()
+}
+
 func buildReceipt(lease *rootdiffv1.ShardLease, batchNumber, generation uint64) string {
 	return wire.Receipt{Shard: lease.Shard, LeaseID: lease.Id, BatchNumber: batchNumber, Cursor: buildCursor(lease.Shard, generation)}.String()
 }

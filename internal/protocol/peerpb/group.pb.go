@@ -236,7 +236,7 @@ type GroupShard struct {
 	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The shard continues with a snapshot of the root of cursor.
 	StartsSnapshot bool `protobuf:"varint,5,opt,name=starts_snapshot,json=startsSnapshot,proto3" json:"starts_snapshot,omitempty"`
-	// A time at which no later root than that of generation existed, or 0. Without a cursor: when the snapshot became due.
+	// A time at which no later root than that of generation existed, or 0. Until a snapshot is confirmed: when that became due.
 	CurrentUnixMs int64      `protobuf:"varint,6,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
 	LeaseState    LeaseState `protobuf:"varint,7,opt,name=lease_state,json=leaseState,proto3,enum=rootdiff.peer.v2.LeaseState" json:"lease_state,omitempty"`
 	// The ID of the latest lease, which outlasts it.
@@ -249,8 +249,10 @@ type GroupShard struct {
 	CursorBatchNumber    uint64 `protobuf:"varint,12,opt,name=cursor_batch_number,json=cursorBatchNumber,proto3" json:"cursor_batch_number,omitempty"`
 	ConfirmedBatchNumber uint64 `protobuf:"varint,13,opt,name=confirmed_batch_number,json=confirmedBatchNumber,proto3" json:"confirmed_batch_number,omitempty"`
 	FinalBatchNumber     uint64 `protobuf:"varint,14,opt,name=final_batch_number,json=finalBatchNumber,proto3" json:"final_batch_number,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// cursor starts a snapshot, or is from the middle of one.
+	IsInSnapshot  bool `protobuf:"varint,15,opt,name=is_in_snapshot,json=isInSnapshot,proto3" json:"is_in_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupShard) Reset() {
@@ -381,6 +383,13 @@ func (x *GroupShard) GetFinalBatchNumber() uint64 {
 	return 0
 }
 
+func (x *GroupShard) GetIsInSnapshot() bool {
+	if x != nil {
+		return x.IsInSnapshot
+	}
+	return false
+}
+
 // GroupChange creates, updates or removes a group. An update lists only the shards that it adds or replaces.
 type GroupChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +457,7 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\x0e2\x1c.rootdiff.peer.v2.CursorModeR\x04mode\x12&\n" +
 	"\x0fcontact_unix_ms\x18\x05 \x01(\x03R\rcontactUnixMs\x12!\n" +
 	"\fmember_count\x18\x06 \x01(\rR\vmemberCount\x124\n" +
-	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\x92\x04\n" +
+	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\xb8\x04\n" +
 	"\n" +
 	"GroupShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -470,7 +479,8 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\fanswer_count\x18\v \x01(\x04R\vanswerCount\x12.\n" +
 	"\x13cursor_batch_number\x18\f \x01(\x04R\x11cursorBatchNumber\x124\n" +
 	"\x16confirmed_batch_number\x18\r \x01(\x04R\x14confirmedBatchNumber\x12,\n" +
-	"\x12final_batch_number\x18\x0e \x01(\x04R\x10finalBatchNumber\"c\n" +
+	"\x12final_batch_number\x18\x0e \x01(\x04R\x10finalBatchNumber\x12$\n" +
+	"\x0eis_in_snapshot\x18\x0f \x01(\bR\fisInSnapshot\"c\n" +
 	"\vGroupChange\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06record\x12\x1d\n" +
 	"\n" +
