@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,14 +11,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/testing/check"
+	"github.com/fourwinds-freight/rootdiff/test/planted"
 )
 
 // checkRun describes runs of the workload, faults and validators of package check.
 type checkRun struct {
 	Options
-	cluster  Config
-	duration time.Duration
-	faults   []string
+	cluster     Config
+	duration    time.Duration
+	faults      []string
+	loadDivisor int
 }
 
 func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Report)) {
@@ -35,7 +38,7 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 		r.cluster.Retention = 8 * time.Second
 		options := StartCluster(t, r.cluster).GetCheckOptions()
 		options.Duration, options.Faults, options.WriteRate = r.duration, r.faults, 100*options.ShardCount
-		options.LargeValueBytes = 4 << 10
+		options.LargeValueBytes, options.LoadDivisor = 4<<10, r.loadDivisor
 		var err error
 		recording, err = check.Record(t.Context(), options)
 		require.NoError(t, err)
@@ -44,6 +47,33 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 
 func requirePassed(t *testing.T, report *check.Report) { require.True(t, report.Passed) }
 
+// listFaultsOfLightLoad omits the faults that a node notices only under a steady load.
+func listFaultsOfLightLoad() []string {
+	return slices.DeleteFunc(check.ListFaults(), func(kind string) bool {
+		return slices.Contains([]string{"stalled_reads", "stalled_flushes", "no_descriptors", "frozen_disk"}, kind)
+	})
+}
+
 func TestPromisesHold(t *testing.T) {
-	checkRun{duration: 30 * time.Second}.runCheck(t, requirePassed)
+	for name, run := range map[string]checkRun{
+		"full_load":     {Options: Options{SeedCount: 3}, duration: 80 * time.Second},
+		"light_load":    {Options: Options{SeedCount: 3}, cluster: Config{ShardCount: 3}, duration: 4 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8},
+		"five_replicas": {cluster: Config{NodeCount: 6, ShardCount: 2, ReplicaCount: 5}, duration: 3 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8},
+		"zones": {
+			cluster:  Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, RepairGrace: 5 * time.Second},
+			duration: 2 * time.Minute, faults: []string{"zone_loss_in_move"}, loadDivisor: 8,
+		},
+	} {
+		t.Run(name, func(t *testing.T) { run.runCheck(t, requirePassed) })
+	}
+}
+
+func TestSimulationFindsPlantedBugs(t *testing.T) {
+	for name, bug := range planted.Bugs {
+		t.Run(name, func(t *testing.T) {
+			run := checkRun{Options: Options{Failpoints: []string{name}}}
+			run.duration, run.faults = bug.GetSchedule()
+			run.runCheck(t, func(t *testing.T, report *check.Report) { require.NoError(t, bug.VerifyDetection(report)) })
+		})
+	}
 }

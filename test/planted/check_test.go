@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,19 +62,8 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 	for name, bug := range Bugs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			duration, faults := 35*time.Second, bug.Faults
-			if len(faults) == 0 {
-				duration, faults = check.MinDuration, []string{"kill"}
-			}
-			report := runCheck(t, buildBinary(t, name), t.TempDir(), duration, faults)
-			assert.False(t, report.Passed)
-			for promiseIndex, promise := range bug.Promises {
-				index := slices.IndexFunc(report.Verdicts, func(verdict check.Verdict) bool { return verdict.Promise == promise })
-				assert.Equal(t, check.StatusViolated, report.Verdicts[index].Status, promise)
-				if promiseIndex < len(bug.ViolationPatterns) {
-					assert.Regexp(t, bug.ViolationPatterns[promiseIndex], strings.Join(report.Verdicts[index].Violations, "\n"))
-				}
-			}
+			duration, faults := bug.GetSchedule()
+			assert.NoError(t, bug.VerifyDetection(runCheck(t, buildBinary(t, name), t.TempDir(), duration, faults)))
 		})
 	}
 }

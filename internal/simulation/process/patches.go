@@ -81,11 +81,14 @@ var RuntimePatches = []overlay.Patch{
 
 	// All keys that are addresses collide, so their order is that of their insertion, as for the children of a context.
 	replaceMapHashes("map.go"), replaceMapHashes("table.go"), replaceMapHashes("runtime.go"), replaceMapHashes("runtime_fast64.go"),
-	replaceText("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", `const maxTableCapacity = 32768
+	replaceText("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", `const maxTableCapacity = 8192
+		func hasAddressKeys(typ *abi.MapType) bool { kind := typ.Key.Kind(); return kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan }
 		func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
-			if kind := typ.Key.Kind(); kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan { return seed }
+			if hasAddressKeys(typ) { return seed }
 			return typ.Hasher(key, seed)
 		}`),
+	insertAfter("internal/runtime/maps/table.go", "func (t *table) split(typ *abi.MapType, m *Map) {",
+		`if hasAddressKeys(typ) { fatal("simulation: a map with pointer or interface keys has more than 7168 entries") }`),
 
 	// A cleanup would run outside the bubble, where virtual time does not wait for the mutexes that it holds.
 	insertAfter("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "if getg().bubble != nil { return Cleanup{} }"),

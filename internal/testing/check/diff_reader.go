@@ -58,7 +58,7 @@ func (r *run) readRoots(ctx context.Context, store *client.Client) ([]Position, 
 
 func (r *run) runDiffReader(ctx context.Context, index int) {
 	random := r.newRandom("diff reader", index)
-	for wait.Sleep(ctx, drawDuration(random, 0, 150*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(random, 0, 150*time.Millisecond))) {
 		if r.isPaused.Load() {
 			continue
 		}

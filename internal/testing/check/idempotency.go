@@ -117,7 +117,7 @@ func (w *idempotentWriter) repeatWrite(ctx context.Context) {
 
 func (r *run) runIdempotentWriter(ctx context.Context, shard uint32) {
 	w := &idempotentWriter{run: r, random: r.newRandom("idempotent writer", int(shard)), contents: map[string]Hash{}}
-	for wait.Sleep(ctx, drawDuration(w.random, 0, 200*time.Millisecond)) {
+	for wait.Sleep(ctx, w.scaleInterval(drawDuration(w.random, 0, 200*time.Millisecond))) {
 		for len(w.answered) > 0 && r.getTime()-w.answered[0].Call > maxRepeatAge {
 			w.answered = w.answered[1:]
 		}

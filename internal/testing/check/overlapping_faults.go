@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
@@ -70,6 +71,32 @@ func (f *injection) cutPowerDuringRepair() error {
 }
 
 func (f *injection) cutPowerDuringMove() error { return f.drainNodeDuring(f.cutPowerTwice) }
+
+// loseZoneDuringMove cuts the power or the network of all nodes of a zone while a node drains, for long enough that a short
+// repair grace ends. A node without a zone is its own.
+func (f *injection) loseZoneDuringMove() error {
+	return f.drainNodeDuring(func() error {
+		f.sleepBetween(0, 500*time.Millisecond)
+		nodes, drawn := f.ListNodes(), f.drawNodes(1)[0]
+		lost := slices.DeleteFunc(f.listMembers(), func(index int) bool {
+			return index != drawn && (nodes[index].Zone == "" || nodes[index].Zone != nodes[drawn].Zone)
+		})
+		f.addDetail("%d nodes of zone %q", len(lost), nodes[drawn].Zone)
+		if f.random.IntN(2) == 0 {
+			f.addDetail("partition")
+			f.GetNetwork().Partition(lost, f.listOtherMembers(lost))
+			f.sleepBetween(time.Second, 10*time.Second)
+			f.holdFault()
+			f.GetNetwork().Heal()
+			return nil
+		}
+		if _, err := f.CutPower(f.ctx, lost); err != nil {
+			return err
+		}
+		f.sleepBetween(time.Second, 10*time.Second)
+		return f.restartNodes(lost, true)
+	})
+}
 
 // damageFilesOnLowDisks leaves all nodes only their reserve of disk space while one has damaged files, and then cuts the power.
 func (f *injection) damageFilesOnLowDisks() error {

@@ -13,7 +13,7 @@ import (
 
 func (r *run) runProofReader(ctx context.Context) {
 	random := r.newRandom("proof reader", 0)
-	for wait.Sleep(ctx, drawDuration(random, 0, 100*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(random, 0, 100*time.Millisecond))) {
 		if r.isPaused.Load() {
 			continue
 		}

@@ -148,7 +148,7 @@ func (r *run) runReconciler(ctx context.Context) {
 	}
 	defer store.Close()
 	var c *damagedCopy
-	for wait.Sleep(ctx, drawDuration(random, 0, 600*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(random, 0, 600*time.Millisecond))) {
 		if r.isPaused.Load() {
 			continue
 		}

@@ -50,7 +50,9 @@ type Options struct {
 	WriteRate int
 	// LargeValueBytes is the size of the large values, which decides most of the cost of a run. 0 means 48 KiB.
 	LargeValueBytes int
-	Progress        io.Writer
+	// LoadDivisor, if above 1, divides the rate of writes and reads from the first fault on, which makes a simulated fault cheaper.
+	LoadDivisor int
+	Progress    io.Writer
 
 	// These fields describe a local cluster. Empty Faults means all that Binary supports.
 	Binary                  string
@@ -117,6 +119,7 @@ type run struct {
 
 	// While isPaused is set no request is issued, so that only doorbells can bring watchers up to date.
 	isPaused, isEnding atomic.Bool
+	hasStartedFaults   atomic.Bool
 	inFlightCount      atomic.Int64
 	valueCount         atomic.Uint64
 
@@ -248,6 +251,14 @@ func (r *run) getEndpoints() []string {
 
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
+}
+
+// scaleInterval applies LoadDivisor to the interval between two requests of an actor.
+func (r *run) scaleInterval(interval time.Duration) time.Duration {
+	if r.hasStartedFaults.Load() {
+		return interval * time.Duration(max(r.LoadDivisor, 1))
+	}
+	return interval
 }
 
 // retryUntilSuccess repeats attempt for up to timeout, and returns its last error.
@@ -403,6 +414,7 @@ func (r *run) readSnapshot(ctx context.Context, shard uint32, maxKeyCount int) (
 
 func (r *run) runPhases(ctx context.Context) error {
 	r.stallSubscribers(ctx)
+	r.hasStartedFaults.Store(true)
 	var err error
 	switch {
 	case r.cluster != nil:

@@ -54,7 +54,7 @@ func (r *run) readScan(ctx context.Context, random *rand.Rand, scan *Scan) error
 
 func (r *run) runScanner(ctx context.Context) {
 	random := r.newRandom("scanner", 0)
-	for wait.Sleep(ctx, drawDuration(random, 0, 400*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(random, 0, 400*time.Millisecond))) {
 		if r.isPaused.Load() {
 			continue
 		}

@@ -17,7 +17,7 @@ var errChainEnded = errors.New("the chain of write-backs has ended")
 // runWriteBackLoop runs, one after the other, consumers that answer each change of a key by writing that key.
 func (r *run) runWriteBackLoop(ctx context.Context) {
 	random := r.newRandom("write-back loop", 0)
-	for wait.Sleep(ctx, drawDuration(random, 0, 500*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(random, 0, 500*time.Millisecond))) {
 		if r.isPaused.Load() {
 			continue
 		}

@@ -173,7 +173,7 @@ func (r *run) runPipelinedWriter(ctx context.Context, shard uint32) {
 		}
 	}()
 	interval := time.Second * time.Duration(len(r.shards)) / time.Duration(r.WriteRate)
-	for burst := 0; wait.Sleep(ctx, time.Duration(burst)*interval); {
+	for burst := 0; wait.Sleep(ctx, r.scaleInterval(time.Duration(burst)*interval)); {
 		burst = 1 + w.random.IntN(max(8, int(10*time.Millisecond/interval)))
 		for range min(burst, cap(slots)-len(slots)) {
 			q, chainValue := w.buildRequest()
@@ -321,7 +321,7 @@ func (c *registerClient) writeBatch(ctx context.Context) {
 
 func (r *run) runRegisterClient(ctx context.Context, shard uint32, index int) {
 	c := &registerClient{run: r, random: r.newRandom("register client", int(shard)*clientCount+index), store: r.clients[index], writer: r.writers[index], shard: shard, seenValues: map[string]Hash{}}
-	for wait.Sleep(ctx, drawDuration(c.random, 0, 200*time.Millisecond)) {
+	for wait.Sleep(ctx, r.scaleInterval(drawDuration(c.random, 0, 200*time.Millisecond))) {
 		// Requests come in bursts, so that those of different clients overlap.
 		for count := c.random.IntN(12); count > 0 && !r.isPaused.Load() && ctx.Err() == nil; count-- {
 			switch choice := c.random.IntN(10); {
