@@ -171,6 +171,11 @@ func (r *OperationRun) WriteRecords(ctx context.Context, shard uint32, records [
 	if ifAbsent {
 		kind = wire.ChangeAdd
 	}
+	for index := range records {
+		if err := wire.ValidateRecord(records[index].Key, records[index].Value); err != nil {
+			return total, err
+		}
+	}
 	for len(records) > 0 {
 		var packed []byte
 		count := 0

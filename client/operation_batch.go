@@ -51,6 +51,9 @@ func (p *OperationPreview) StartSteps(ctx context.Context, prefixes [][]byte) ([
 }
 
 func (o *operation) startSteps(ctx context.Context, requests []*rootdiffv1.OperationRequest, prefixes [][]byte, isDryRun bool) ([]StepResult, error) {
+	if err := wire.ValidatePrefixes(prefixes); err != nil {
+		return make([]StepResult, len(requests)), err
+	}
 	method := deletePrefixMethod
 	if o.reverts != nil {
 		method = revertMethod

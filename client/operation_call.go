@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -97,7 +98,7 @@ func (o *operation) newRequest(shard uint32) *rootdiffv1.OperationRequest {
 }
 
 func (o *operation) newStepRequest(options StepOptions) (*rootdiffv1.OperationRequest, error) {
-	if err := wire.ValidateShard(options.Shard, o.cluster.shardCount); err != nil {
+	if err := cmp.Or(wire.ValidateShard(options.Shard, o.cluster.shardCount), wire.ValidateSelection(options.Prefixes, options.AfterKey)); err != nil {
 		return nil, err
 	}
 	if options.MaxKeys < 0 {
@@ -163,7 +164,7 @@ func (c *cluster) callOperations(parent context.Context, method operationMethod,
 		return nil, newFailure(closedError)
 	}
 	if changesKeys && request.MayBeApplied {
-		return nil, fmt.Errorf("%w: %w", newFailure(newTimeoutError("the request", lastError, timed.Err())), timed.Err())
+		return nil, fmt.Errorf("%w: %w", newFailure(cmp.Or(lastError, apierror.New(apierror.Unavailable, "no answer"))), timed.Err())
 	}
 	return nil, newTimeoutError(fmt.Sprintf("request to the leader of shard %d", request.Shard), lastError, timed.Err())
 }

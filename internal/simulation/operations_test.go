@@ -202,7 +202,7 @@ func (w *bulkWorkload) updateCandidates(index int, command *bulkCommand, isKille
 			mustChange, mayChange = mustChange && isChanged, mayChange || isChanged
 			// No undo of an operation reaches past an outside write, so one such state stands for all.
 			isOutside := func(state *undomodel.State) bool { return state.GetAuthor() == undomodel.Author{} }
-			if !slices.Contains(candidates, state) && !(isOutside(state) && slices.ContainsFunc(candidates, isOutside)) {
+			if !slices.Contains(candidates, state) && (!isOutside(state) || !slices.ContainsFunc(candidates, isOutside)) {
 				candidates = append(candidates, state)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -18,6 +19,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
@@ -165,7 +168,10 @@ func TestOperationsFinishOnAShardWithHotKeys(t *testing.T) {
 				t.Error(err)
 				return
 			}
-			c.Client.ListShards(ctx) //nolint:errcheck // It only stands for the other work of a short command.
+			if _, err := c.Client.ListShards(ctx); err != nil {
+				t.Error(err)
+				return
+			}
 		}
 	})
 	options := client.StepOptions{Prefixes: [][]byte{[]byte("k/")}, MaxKeys: 1000}
@@ -188,4 +194,48 @@ func TestOperationsFinishOnAShardWithHotKeys(t *testing.T) {
 		expected[string(records[index*keyCount/hotKeyCount].Key)] = value
 	}
 	require.Equal(t, expected, actual)
+}
+
+func TestInvalidOperationRequestsChangeNothing(t *testing.T) {
+	c := startParallel(t, localcluster.Config{ShardCount: 2})
+	ctx, earlier := c.newContext(), listCursors(c)
+	keys := [2][]byte{}
+	for _, record := range newRecords("k/", 20, "") {
+		keys[keyspace.LocateKey(record.Key, 2)] = record.Key
+	}
+	id := client.NewOperationID()
+	run := beginOperation(c, c.Client, client.OperationOptions{ID: id})
+	_, err := run.WriteRecords(ctx, 0, []client.Record{{Key: keys[0]}}, false)
+	require.NoError(t, err)
+	later := listCursors(c)
+	undo := beginOperation(c, c.Client, client.OperationOptions{ID: client.NewOperationID(), Reverts: &client.RevertTarget{From: earlier, To: later}})
+
+	write := func(run *client.OperationRun, shard uint32, record client.Record) error {
+		_, err := run.WriteRecords(ctx, shard, []client.Record{{Key: keys[0], Value: []byte("valid")}, record}, false)
+		return err
+	}
+	begin := func(id client.OperationID, target *client.RevertTarget) error {
+		_, err := c.Client.BeginOperation(ctx, client.OperationOptions{ID: id, Reverts: target})
+		return err
+	}
+	getError := func(_ client.StepResult, err error) error { return err }
+	otherID := client.NewOperationID()
+	for name, err := range map[string]error{
+		"an empty key":                 write(run, 0, client.Record{}),
+		"a key of another shard":       write(run, 0, client.Record{Key: keys[1]}),
+		"a shard that does not exist":  write(run, 2, client.Record{Key: keys[0]}),
+		"records in an undo":           write(undo, 0, client.Record{Key: keys[0]}),
+		"a deletion without a start":   getError(run.DeletePrefixStep(ctx, client.StepOptions{})),
+		"a revert without a target":    getError(run.RevertStep(ctx, client.StepOptions{})),
+		"no ID":                        begin(client.OperationID{}, nil),
+		"an undo of itself":            begin(otherID, &client.RevertTarget{Operation: otherID, From: earlier}),
+		"reversed roots":               begin(otherID, &client.RevertTarget{From: later, To: earlier}),
+		"other shards in To":           begin(otherID, &client.RevertTarget{From: earlier, To: later[:1]}),
+		"a continuation with a target": begin(id, &client.RevertTarget{From: earlier, To: later}),
+	} {
+		assert.ErrorIs(t, err, client.ErrInvalidArgument, name)
+	}
+	require.ErrorIs(t, getError(run.WriteRecords(ctx, 0, []client.Record{{Key: keys[0], Value: make([]byte, wire.MaxValueBytes+1)}}, false)), client.ErrTooLarge)
+	require.ErrorIs(t, getError(run.WriteRecords(ctx, 0, []client.Record{{Key: keys[0], Value: make([]byte, 64<<20)}}, false)), client.ErrTooLarge)
+	require.Equal(t, later, listCursors(c))
 }

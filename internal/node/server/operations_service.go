@@ -124,8 +124,8 @@ func (c *operationCall) parseRecords() error {
 	for change := (wire.Change{}); reader.Next(&change); {
 		c.RecordCount++
 		byteCount += len(change.Key) + len(change.Value)
-		err := cmp.Or(wire.ValidateKey(change.Key), wire.CheckSize("value size in bytes", len(change.Value), wire.MaxValueBytes),
-			wire.CheckSize("record count of a step", c.RecordCount, wire.MaxStepKeys), c.principal.CheckKey(auth.Write, change.Key))
+		err := cmp.Or(wire.ValidateRecord(change.Key, change.Value), wire.CheckSize("record count of a step", c.RecordCount, wire.MaxStepKeys),
+			c.principal.CheckKey(auth.Write, change.Key))
 		if err != nil {
 			return err
 		}
@@ -147,7 +147,7 @@ func (c *operationCall) parseSelection(isUndo bool) error {
 	if c.IsUndo != isUndo || !isUndo && c.Start == nil {
 		return apierror.New(apierror.InvalidArgument, "shard %d: expected reverts in a RevertStep, and start without reverts in a DeletePrefixStep", message.Shard)
 	}
-	if err := cmp.Or(wire.ValidatePrefixes(message.Prefixes), wire.CheckSize("after_key size in bytes", len(message.AfterKey), wire.MaxKeyBytes)); err != nil {
+	if err := wire.ValidateSelection(message.Prefixes, message.AfterKey); err != nil {
 		return err
 	}
 	c.Prefixes, c.AfterKey, c.IsDryRun = keyspace.NormalizePrefixes(message.Prefixes), message.AfterKey, message.DryRun

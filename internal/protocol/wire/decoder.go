@@ -79,6 +79,15 @@ func (d *Decoder) ReadFixed(size uint64) []byte {
 	return field
 }
 
+// ReadID reads 16 bytes.
+func (d *Decoder) ReadID() (id [16]byte) {
+	copy(id[:], d.ReadFixed(uint64(len(id))))
+	return id
+}
+
+// ReadPosition reads an epoch and a generation as varints.
+func (d *Decoder) ReadPosition() Position { return Position{d.ReadUvarint(), d.ReadUvarint()} }
+
 // ReadBytes reads what AppendBytes wrote.
 func (d *Decoder) ReadBytes() []byte {
 	// Most lengths take one byte.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -13,6 +14,16 @@ const (
 	// MaxOperationBatchRequests bounds the requests of one Operations.CallShards.
 	MaxOperationBatchRequests = 64
 )
+
+// ValidateRecord refuses an invalid key or an oversized value.
+func ValidateRecord(key, value []byte) error {
+	return cmp.Or(ValidateKey(key), CheckSize("value size in bytes", len(value), MaxValueBytes))
+}
+
+// ValidateSelection refuses the oversized bounds of a step's keys.
+func ValidateSelection(prefixes [][]byte, afterKey []byte) error {
+	return cmp.Or(ValidatePrefixes(prefixes), CheckSize("after_key size in bytes", len(afterKey), MaxKeyBytes))
+}
 
 // OperationID identifies a bulk write. The zero value means none.
 type OperationID [16]byte

@@ -60,15 +60,6 @@ func readBool(decoder *wire.Decoder) bool {
 	return value == 1
 }
 
-func readID(decoder *wire.Decoder) (id ID) {
-	copy(id[:], decoder.ReadFixed(uint64(len(id))))
-	return id
-}
-
-func readPosition(decoder *wire.Decoder) wire.Position {
-	return wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}
-}
-
 func (h *Header) appendTo(buffer []byte) []byte {
 	buffer = appendBool(append(buffer, h.ID[:]...), h.IsUndo)
 	if target := &h.Target; h.IsUndo {
@@ -78,9 +69,9 @@ func (h *Header) appendTo(buffer []byte) []byte {
 }
 
 func readHeader(decoder *wire.Decoder) Header {
-	header := Header{ID: readID(decoder), IsUndo: readBool(decoder)}
+	header := Header{ID: decoder.ReadID(), IsUndo: readBool(decoder)}
 	if header.IsUndo {
-		header.Target = Target{readID(decoder), readPosition(decoder), readPosition(decoder)}
+		header.Target = Target{decoder.ReadID(), decoder.ReadPosition(), decoder.ReadPosition()}
 	}
 	header.RunID, header.Sequence, header.FenceIndex = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	return header
@@ -96,6 +87,6 @@ func (c *Command) Encode() []byte {
 // DecodeCommand returns a command that aliases data.
 func DecodeCommand(data []byte) (Command, error) {
 	decoder := wire.NewDecoder(data)
-	command := Command{readHeader(&decoder), readBool(&decoder), readPosition(&decoder), decoder.ReadUvarint(), decoder.ReadBytes(), decoder.ReadBytes()}
+	command := Command{readHeader(&decoder), readBool(&decoder), decoder.ReadPosition(), decoder.ReadUvarint(), decoder.ReadBytes(), decoder.ReadBytes()}
 	return command, decoder.Err()
 }

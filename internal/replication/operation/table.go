@@ -166,7 +166,7 @@ func (t *Table) findOutcome(header *Header) (outcome Outcome, isFound bool) {
 	switch {
 	case found != nil && (found.IsUndo != header.IsUndo || found.Target != header.Target):
 		outcome.Refusal = apierror.New(apierror.InvalidArgument, "operation %s began with another revert target; use a new ID", header.ID)
-	case isSameRun && header.Sequence == found.Sequence && !(isBegin && found.isEnded):
+	case isSameRun && header.Sequence == found.Sequence && (!isBegin || !found.isEnded):
 		outcome.Result = found.result
 	case isSameRun && header.Sequence < found.Sequence:
 		outcome.Refusal = apierror.New(apierror.InvalidArgument, "operation %s: expected a step after %d, actual %d", header.ID, found.Sequence, header.Sequence)
@@ -345,7 +345,7 @@ func ReadTable(decoder *wire.Decoder) *Table {
 		}
 		r.isEnded, r.history = readBool(decoder), historyState(decoder.ReadUint8())
 		r.usedMs, r.changedCount, r.revertedCount = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-		r.origin, r.originSupersededMs = readPosition(decoder), decoder.ReadUvarint()
+		r.origin, r.originSupersededMs = decoder.ReadPosition(), decoder.ReadUvarint()
 		for end, length := r.origin.Generation, decoder.ReadUvarint(); length > 0; length = decoder.ReadUvarint() {
 			previous := end + decoder.ReadUvarint()
 			if previous < end || previous+length < previous {

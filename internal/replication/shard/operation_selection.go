@@ -139,7 +139,7 @@ func (r *Replica) selectReverts(request *OperationRequest, page *selectedPage) e
 			switch action, restoredIndex := window.SelectRevert(generations, scan.AreEqual); {
 			case action == operation.Skip:
 				page.skippedCount++
-			case action == operation.Change && !(request.IsDryRun && scan.AreEqual(restoredIndex, len(generations)-1)):
+			case action == operation.Change && (!request.IsDryRun || !scan.AreEqual(restoredIndex, len(generations)-1)):
 				scan.AddChange(restoredIndex)
 			}
 		}

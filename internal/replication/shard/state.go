@@ -44,21 +44,12 @@ func (s *state) appendResult(buffer []byte, result Result) []byte {
 	return buffer
 }
 
-func readPosition(decoder *wire.Decoder) wire.Position {
-	return wire.Position{Epoch: decoder.ReadUvarint(), Generation: decoder.ReadUvarint()}
-}
-
 func (s *state) readResult(decoder *wire.Decoder) Result {
-	result := Result{Position: readPosition(decoder), Outcomes: bytes.Clone(decoder.ReadBytes())}
+	result := Result{Position: decoder.ReadPosition(), Outcomes: bytes.Clone(decoder.ReadBytes())}
 	if s.version >= wire.FormatVersion2 {
 		result.OwnPositions = append([]byte(nil), decoder.ReadBytes()...)
 	}
 	return result
-}
-
-func readID(decoder *wire.Decoder) (id [16]byte) {
-	copy(id[:], decoder.ReadFixed(uint64(len(id))))
-	return id
 }
 
 func (s *state) encode() []byte {
@@ -105,10 +96,10 @@ func decodeState(data []byte) (state, error) {
 		return s, fmt.Errorf("shard state has version %d, expected 1 to %d", s.version, wire.LatestFormatVersion)
 	}
 	decoder := wire.NewDecoder(data[1:])
-	s.appliedIndex, s.position = decoder.ReadUvarint(), readPosition(&decoder)
+	s.appliedIndex, s.position = decoder.ReadUvarint(), decoder.ReadPosition()
 	s.clockMs, s.horizonMs, s.expiredOpenIndex = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
-		id := readID(&decoder)
+		id := decoder.ReadID()
 		loaded := &session{openIndex: decoder.ReadUvarint(), usedClockMs: decoder.ReadUvarint(), lastSequence: decoder.ReadUvarint()}
 		for resultCount := decoder.ReadUvarint(); resultCount > 0 && decoder.Err() == nil; resultCount-- {
 			loaded.results = append(loaded.results, s.readResult(&decoder))
