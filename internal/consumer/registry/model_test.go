@@ -110,7 +110,7 @@ func (f *fixture) requireHeldCursors(consumers []*modelConsumer, seed uint64) {
 		for index, c := range consumers {
 			for shard := range uint32(testShardCount) {
 				for _, generation := range []uint64{c.cursors[shard], c.diffTargets[shard]} {
-					if generation != 0 && !(containsRoot(committed, shard, generation) && containsRoot(f.shards[shard].holds, shard, generation)) {
+					if generation != 0 && (!containsRoot(committed, shard, generation) || !containsRoot(f.shards[shard].holds, shard, generation)) {
 						f.Fatalf("seed %d: generation %d of consumer %d on shard %d is outside %v or %v",
 							seed, generation, index, shard, committed.ByShard[shard], f.shards[shard].holds.ByShard[shard])
 					}
