@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 	"syscall"
 )
@@ -66,6 +67,11 @@ func reservePortBlock() (ports []int, reservation io.Closer, err error) {
 	return nil, nil, fmt.Errorf("no free port from %d to %d: %w", firstFreePort, firstFreePort+freePortCount-1, err)
 }
 
+// isPortAssigned reports whether the layout has port. The ports of an earlier run are free until their nodes start.
+func (c *Cluster) isPortAssigned(port int) bool {
+	return slices.ContainsFunc(c.layout.Nodes, func(ports nodePorts) bool { return port == ports.GRPC || port == ports.HTTP || port == ports.Proxy })
+}
+
 // assignPorts picks the ports of a new node.
 func (c *Cluster) assignPorts(index int) (ports nodePorts, err error) {
 	var unassigned []*int
@@ -79,13 +85,14 @@ func (c *Cluster) assignPorts(index int) (ports nodePorts, err error) {
 		unassigned = append(unassigned, &ports.Proxy)
 	}
 	for _, port := range unassigned {
-		if len(c.sparePorts) == 0 {
+		for len(c.sparePorts) == 0 {
 			var reservation io.Closer
 			c.sparePorts, reservation, err = reservePortBlock()
 			if err != nil {
 				return nodePorts{}, err
 			}
 			c.reservations = append(c.reservations, reservation)
+			c.sparePorts = slices.DeleteFunc(c.sparePorts, c.isPortAssigned)
 		}
 		*port, c.sparePorts = c.sparePorts[0], c.sparePorts[1:]
 	}

@@ -19,7 +19,8 @@ import (
 func (c *Cluster) startNodes(ctx context.Context, firstOrderedIndex int) error {
 	nodes := c.Nodes()
 	for index := range firstOrderedIndex {
-		if err := errors.Join(ctx.Err(), c.startNode(index)); err != nil {
+		// With one replica, a node serves once a --join node confirms its cluster, which a new node cannot.
+		if err := errors.Join(ctx.Err(), c.startProcess(index, firstOrderedIndex)); err != nil {
 			return err
 		}
 	}
