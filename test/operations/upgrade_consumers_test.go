@@ -4,6 +4,7 @@ package operations
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
 	"os/exec"
@@ -58,7 +59,14 @@ func (f *upgradeFixture) testHoldsAndGroupCursors() {
 		})
 	}
 	consumers.Wait()
-	f.addPlainVersion(2000)
+	// A hold that is new also covers the roots before the consumer's first report.
+	for root, ctx := unheldVersion.roots[0], f.newContext(); ; time.Sleep(300 * time.Millisecond) {
+		f.addPlainVersion(500)
+		if output, _ := f.runReleased("diff", fmt.Sprint(root.Shard), "--from", string(root.Cursor)); strings.Contains(output, "resnapshot") {
+			break
+		}
+		require.NoError(f.t, ctx.Err(), "the released program keeps the root before the held one")
+	}
 	f.stopAll(true)
 	f.finishUpgrade(f.current)
 	assert.Regexp(f.t, `(?ms)^billing .* 1h0m0s .*^search .* 1h0m0s `, f.requireExitCode(0, "consumer", "list"))
@@ -66,7 +74,8 @@ func (f *upgradeFixture) testHoldsAndGroupCursors() {
 	for deadline := time.Now().Add(2 * consumerRetention); time.Now().Before(deadline); time.Sleep(300 * time.Millisecond) {
 		f.addVersion(1000)
 	}
-	f.waitForExpiry(unheldVersion)
+	// By now the holds have an end.
+	f.waitForExpiry(f.versions[len(f.versions)-1])
 	f.stopAll(true)
 	f.finishUpgrade(f.current)
 	f.versions = []archiveVersion{heldVersion}
@@ -93,7 +102,9 @@ func (f *upgradeFixture) verifyResumption(options client.FollowOptions, version 
 		assert.False(f.t, batch.SnapshotBegin, "shard %d", batch.Shard)
 		for _, change := range batch.Changes {
 			_, existed := contents[string(change.Key)]
-			assert.Equal(f.t, existed, change.Kind != client.ChangeAdd, "%s of key %s", change.Kind, change.Key)
+			// A group with stored cursors also gets the keys that were added and deleted again.
+			isReverted := options.StoreCursors && change.Kind == client.ChangeDelete
+			assert.True(f.t, isReverted || existed == (change.Kind != client.ChangeAdd), "%s of key %s", change.Kind, change.Key)
 			contents[string(change.Key)] = string(change.Value)
 			if change.Kind == client.ChangeDelete {
 				delete(contents, string(change.Key))
