@@ -116,6 +116,9 @@ func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) st
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "output.txt"), output, 0o640))
 	const maxLoggedBytes = 12 << 10
 	t.Logf("\n%s", output[:min(len(output), maxLoggedBytes)])
+	if state := command.ProcessState; state != nil {
+		t.Logf("%s of CPU time, %d MiB at most", (state.UserTime() + state.SystemTime()).Round(time.Second), state.SysUsage().(*syscall.Rusage).Maxrss>>10)
+	}
 	switch {
 	case runErr != nil:
 		t.Errorf("%v. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1", runErr, directory, pattern, seed)

@@ -146,7 +146,7 @@ func (r *run) runGroupMember(ctx context.Context, member *groupMember, group *Gr
 func (r *run) followAsMember(ctx context.Context, member *groupMember, options client.FollowOptions, errorMessages *[]string, handleBatch func(context.Context, *client.Batch) error) {
 	memberContext := ctx
 	blockCoordinator := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if member.isCutOff.Load() && strings.HasPrefix(method, "/"+rootdiffv1.Groups_ServiceDesc.ServiceName) {
+		if member.isCutOff.Load() && strings.HasPrefix(method, "/"+rootdiffv1.RoutedGroups_ServiceDesc.ServiceName) {
 			if memberContext.Err() != nil {
 				return client.ErrNotFound // A killed member does not retry.
 			}

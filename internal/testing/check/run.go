@@ -59,7 +59,7 @@ type Options struct {
 	NodeCount, ReplicaCount int
 	Retention               time.Duration
 	Faults                  []string
-	// Cluster, if set, replaces the local processes. It supports all faults, has the size and retention that the
+	// Cluster, if set, is a simulated one that replaces the local processes. It supports all faults, has the size and retention that the
 	// fields above describe, and its clients use Client.Dial.
 	Cluster Cluster
 
@@ -213,6 +213,7 @@ func newRun(options Options) *run {
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
+	r.history.IsSimulated = r.Cluster != nil
 	return r
 }
 

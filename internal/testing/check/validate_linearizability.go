@@ -12,7 +12,11 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const linearizabilityTimeout = 20 * time.Second
+const (
+	linearizabilityTimeout = 20 * time.Second
+	// simulatedTimeoutFactor allows for the searches of all shards sharing one thread, on a machine without idle cores.
+	simulatedTimeoutFactor = 15
+)
 
 // narrowedReturnCounts has the returnCount of each search on narrowed intervals; see checkOperations.
 var narrowedReturnCounts = []int{64, 512}
@@ -137,8 +141,8 @@ func checkOperations(operations []porcupine.Operation, timeout time.Duration) po
 }
 
 // describeIllegalHistory names the first operation to return that the longest linearization lacks.
-func describeIllegalHistory(operations []porcupine.Operation) string {
-	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, linearizabilityTimeout)
+func describeIllegalHistory(operations []porcupine.Operation, timeout time.Duration) string {
+	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, timeout)
 	var longest []int
 	for _, linearization := range info.PartialLinearizations()[0] {
 		if len(linearization) > len(longest) {
@@ -161,17 +165,20 @@ func describeIllegalHistory(operations []porcupine.Operation) string {
 func validateLinearizability(m *model, verdict *Verdict) {
 	var workers sync.WaitGroup
 	violations := make([]string, len(m.shards))
-	totalReadCount := 0
+	totalReadCount, timeout := 0, linearizabilityTimeout
+	if m.IsSimulated {
+		timeout *= simulatedTimeoutFactor
+	}
 	for shard, s := range m.shards {
 		operations, readCount := s.listRegisterOperations()
 		verdict.CheckedCount += len(operations)
 		totalReadCount += readCount
 		workers.Go(func() {
-			switch checkOperations(operations, linearizabilityTimeout) {
+			switch checkOperations(operations, timeout) {
 			case porcupine.Illegal:
-				violations[shard] = "no linearization includes " + describeIllegalHistory(operations)
+				violations[shard] = "no linearization includes " + describeIllegalHistory(operations, timeout)
 			case porcupine.Unknown:
-				violations[shard] = fmt.Sprintf("no linearization was found in %s", linearizabilityTimeout)
+				violations[shard] = fmt.Sprintf("no linearization was found in %s", timeout)
 			}
 		})
 	}
