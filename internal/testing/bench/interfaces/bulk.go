@@ -131,9 +131,8 @@ func RunBulk(ctx context.Context, options BulkOptions) (_ []BulkRow, err error) 
 	}
 	command := callers[len(callers)-1].caller.(commandCaller)
 	err = errors.Join(r.measureFileCommand(ctx, command, "export"), r.measureFileCommand(ctx, command, "backup", "create"))
-	// scripts/build-release-bench.sh leaves this method out, since the previous release cannot reconcile.
-	if optional, found := any(r).(interface{ measureReconciliation(context.Context) error }); found && err == nil {
-		err = optional.measureReconciliation(ctx)
+	if err == nil {
+		err = r.measureReconciliation(ctx)
 	}
 	slices.SortStableFunc(r.rows, func(a, b BulkRow) int {
 		return slices.Index(BulkOperations, a.Operation) - slices.Index(BulkOperations, b.Operation)
