@@ -14,7 +14,7 @@ import (
 func TestRelayGetsNoRootFromAnotherClusterAtTheLeadersAddress(t *testing.T) {
 	runCluster(t, 4, 1, func(_ *testing.T, c *testCluster) {
 		foreignNode, foreignTopology := c.nodes[0], proto.CloneOf(c.topology)
-		c.topology.ClusterId, foreignTopology.ClusterId = []byte{1}, []byte{2}
+		c.topology.ClusterId, foreignTopology.ClusterId = []byte{15: 1}, []byte{15: 2}
 		foreignNode.relay.config.GetTopology = func() *rootdiffv1.Topology { return foreignTopology }
 		foreignNode.slots.Publish(0, makeRoot(0, 500), 0)
 

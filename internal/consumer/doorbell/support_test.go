@@ -95,7 +95,7 @@ func (c *testConnection) Read(buffer []byte) (int, error) {
 
 func runCluster(t *testing.T, nodeCount, shardCount uint32, test func(*testing.T, *testCluster)) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		c := &testCluster{t: t, topology: &rootdiffv1.Topology{ShardCount: shardCount}, leaders: make([]atomic.Uint32, shardCount)}
+		c := &testCluster{t: t, topology: &rootdiffv1.Topology{ClusterId: []byte{15: 1}, ShardCount: shardCount}, leaders: make([]atomic.Uint32, shardCount)}
 		c.retention.Store(&wire.RetentionPolicy{Period: 10 * time.Second})
 		for shard := range shardCount {
 			placement := &rootdiffv1.ShardPlacement{}
