@@ -31,6 +31,9 @@ func TestZoneIsLostDuringAMoveInsideIt(t *testing.T) {
 		}
 		return nil
 	})
+	for index := range c.Nodes() {
+		require.Zero(t, c.ReadMetric(index, "rootdiff_replicas_without_quorum"), "node %d", index)
+	}
 	// A leader has time to promote the target meanwhile.
 	roots = append(roots, writeRounds(c, 2)...)
 

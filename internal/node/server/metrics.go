@@ -65,7 +65,7 @@ func emitCounter[T number](output chan<- prometheus.Metric, name string, value T
 func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	host, peers := n.host.Stats(), n.transport.Stats()
 	replicaCount, workingCount := n.countReplicas()
-	emitGauge(output, "replicas", replicaCount, "Shard replicas on this node.")
+	emitGauge(output, "replicas", len(n.listShardGroups()), "Shard replicas on this node.")
 	emitGauge(output, "replicas_without_quorum", replicaCount-workingCount, "Shard replicas that are not serving or know no leader.")
 	emitGauge(output, "leaders", host.LeaderCount, "Raft groups that this node leads.")
 	emitGauge(output, "stalled_replicas", host.StalledCount, "Replicas that are recovering or being rebuilt.")

@@ -54,10 +54,14 @@ func (n *node) isIsolated() bool {
 	return workingCount == 0
 }
 
+// countReplicas leaves out learners, which do not serve for as long as a move copies history.
 func (n *node) countReplicas() (replicaCount, workingCount int) {
 	for _, group := range n.listShardGroups() {
-		replicaCount++
-		if status := group.GetStatus(); status.Serving && status.Leader != 0 {
+		status := group.GetStatus()
+		if !status.IsLearner {
+			replicaCount++
+		}
+		if status.Serving && status.Leader != 0 {
 			workingCount++
 		}
 	}

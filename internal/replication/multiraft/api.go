@@ -123,6 +123,8 @@ type Status struct {
 	Term   uint64
 	// Serving is true if the replica is initialised, proven and not damaged.
 	Serving bool
+	// IsLearner is true if the replica would serve if it had a vote. The target of a move is a learner until it has all history.
+	IsLearner bool
 	// ConfirmedAt is the latest time at which the applied state is known to have
 	// been current, or the zero time.
 	ConfirmedAt time.Time

@@ -87,7 +87,10 @@ func (g *Group) takeReads(isFinal bool) []func(error) {
 	return reads
 }
 
-const newReplicaReason = "new replica: waiting to catch up and be promoted by the leader"
+const (
+	newReplicaReason    = "new replica: waiting to catch up and be promoted by the leader"
+	formerReplicaReason = "former replica: waiting for its successor to have all history"
+)
 
 // GetStatus describes the replica. It takes no lock.
 func (g *Group) GetStatus() Status {
@@ -144,7 +147,7 @@ func (r *replica) publishStatus() {
 	r.group.status.Store(&Status{
 		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
 		Serving: r.isServing, StalledReason: reason, IsRepairable: r.machineState == machineDamaged && !r.isDiverged && !r.isClosed,
-		IsDamaged: r.damage != nil, IsDiverged: r.isDiverged,
+		IsDamaged: r.damage != nil, IsDiverged: r.isDiverged, IsLearner: reason == newReplicaReason || reason == formerReplicaReason,
 	})
 }
 
@@ -164,7 +167,7 @@ func (r *replica) getStalledReason() string {
 	case r.machineState != machineOpen:
 		return "opening the state machine"
 	case !r.configuration.IsVoter(r.id) && !slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID()):
-		return "former replica: waiting for its successor to have all history"
+		return formerReplicaReason
 	case !r.configuration.IsVoter(r.id):
 		return newReplicaReason
 	}

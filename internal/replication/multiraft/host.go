@@ -234,7 +234,7 @@ func (h *Host) Stats() Stats {
 		if status.IsLeader {
 			stats.LeaderCount++
 		}
-		if !status.Serving {
+		if !status.Serving && !status.IsLearner {
 			stats.StalledCount++
 		}
 	}

@@ -67,7 +67,9 @@ func (r *replica) getMembershipView(desired []NodeID) *membership.View {
 	}
 	for index, id := range view.Members {
 		if id == r.id {
-			view.Statuses[index] = membership.Status{Health: membership.Current, IsReplicating: true, HasConfiguration: true, HasAllHistory: r.hasCompleteHistory()}
+			view.Statuses[index] = membership.Status{
+				Health: membership.Current, IsReplicating: true, HasConfiguration: true, HasAllHistory: r.hasCompleteHistory(),
+			}
 		} else {
 			view.Statuses[index] = r.getMemberStatus(r.findPeer(id))
 		}

@@ -24,7 +24,8 @@ func encodePacket(messages []message) (packet []byte) {
 }
 
 func newSampleConfiguration() *configuration {
-	members := membership.Configuration{Members: []ReplicaID{1, 5<<membership.NodeIDBits | 2, 3}, Voters: []ReplicaID{1, 3}, OutgoingVoters: []ReplicaID{1, 5<<membership.NodeIDBits | 2}}
+	const rebuilt = 5<<membership.NodeIDBits | 2
+	members := membership.Configuration{Members: []ReplicaID{1, rebuilt, 3}, Voters: []ReplicaID{1, 3}, OutgoingVoters: []ReplicaID{1, rebuilt}}
 	return &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 3}}}
 }
 

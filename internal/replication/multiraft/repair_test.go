@@ -103,6 +103,7 @@ func TestMoveKeepsTheOldReplicaUntilTheNewHasAllHistory(t *testing.T) {
 	s.runFor(10 * time.Second)
 	require.ElementsMatch(t, []NodeID{1, 2, 3}, old.group.GetMembers().Voters)
 	require.True(t, s.getStatus(3).Serving)
+	require.Zero(t, s.getStats(4).StalledCount)
 	require.Equal(t, "new replica: partial", s.getStatus(4).StalledReason)
 	require.Equal(t, []NodeID{4}, s.findReplica(1, 0).group.GetMembers().CaughtUpLearners)
 	require.False(t, old.isClosed)

@@ -64,7 +64,8 @@ func TestFirstOfTwoVotersCommitsNoStaleTail(t *testing.T) {
 		s.runFor(20 * time.Millisecond)
 	}
 	s.write(0, 3)
-	stale, shrunk := s.findReplica(1, 0), &configuration{entry: s.findReplica(2, 0).lastEntry, Configuration: membership.Configuration{Members: []ReplicaID{1, 2}, Voters: []ReplicaID{1, 2}}}
+	members := membership.Configuration{Members: []ReplicaID{1, 2}, Voters: []ReplicaID{1, 2}}
+	stale, shrunk := s.findReplica(1, 0), &configuration{entry: s.findReplica(2, 0).lastEntry, Configuration: members}
 	s.runFor(3 * time.Second)
 	require.GreaterOrEqual(t, stale.lastEntry.index, shrunk.entry.index)
 	stale.handlePollReply(2, &pollReply{configuration: shrunk})

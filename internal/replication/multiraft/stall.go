@@ -46,7 +46,8 @@ func (w *worker) recordLateness(now timestamp, lateness time.Duration) {
 
 func (w *worker) updateSyncOverdue() {
 	host, limit := w.host, time.Duration(stallTicks)*tickInterval
-	w.isSyncOverdue = w.now-timestamp(host.syncedAt.Load()) >= timestamp(limit) && host.config.Health.GetLongestWait(observer.LogStage, host.scheduler.getTime()) >= limit
+	w.isSyncOverdue = w.now-timestamp(host.syncedAt.Load()) >= timestamp(limit) &&
+		host.config.Health.GetLongestWait(observer.LogStage, host.scheduler.getTime()) >= limit
 }
 
 func (w *worker) hasStalled() bool { return w.tickCount < w.stalledUntilTick }

@@ -104,7 +104,8 @@ func TestMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 			s.getNode(3).IsDraining, s.getNode(c.downID).Health = c.isSourceDraining || c.nodeCount == 5, Down
 			voters := []uint32{1, 2, 4}
 			s.Shards[0] = Group{Nodes: []uint32{4, 1, 2}, Leaving: []uint32{3}, Targets: []uint32{4}, Report: &Report{
-				Leader: 1, Voters: voters, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: removeID(voters, c.downID), Incomplete: c.incompleteIDs, IsCurrent: true,
+				Leader: 1, Voters: voters, Learners: []uint32{3}, CaughtUpLearners: []uint32{3},
+				CaughtUp: removeID(voters, c.downID), Incomplete: c.incompleteIDs, IsCurrent: true,
 			}}
 			Plan(&s.Cluster)
 			require.ElementsMatch(t, c.expected, s.Shards[0].Nodes)
@@ -119,7 +120,9 @@ func TestMetadataMoveToPromotedTargetThatIsDownIsAbandoned(t *testing.T) {
 			s.getNode(3).IsDraining, s.getNode(3).IsDiskLow, s.getNode(4).Health = source.IsDraining, source.IsDiskLow, health
 			s.Metadata = Group{Nodes: []uint32{1, 2, 4}, Leaving: []uint32{3}, Targets: []uint32{4}}
 			for round := range 3 {
-				s.Metadata.Report = &Report{Leader: 1, Voters: []uint32{1, 2, 4}, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: []uint32{1, 2}, IsCurrent: true}
+				s.Metadata.Report = &Report{
+					Leader: 1, Voters: []uint32{1, 2, 4}, Learners: []uint32{3}, CaughtUpLearners: []uint32{3}, CaughtUp: []uint32{1, 2}, IsCurrent: true,
+				}
 				Plan(&s.Cluster)
 				require.Equal(t, []uint32{1, 2, 3}, s.Metadata.Nodes, "health %d, source %+v, round %d", health, source, round)
 			}
