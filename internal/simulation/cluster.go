@@ -43,6 +43,8 @@ type Config struct {
 	Retention, RepairGrace              time.Duration
 	// Zones are assigned to the nodes in turn.
 	Zones []string
+	// AllowsPanics makes the panic of a node only an exit. Otherwise it fails the test too, whatever the exit handler does.
+	AllowsPanics bool
 	// ConfigureNode, if set, is called before each start of a node.
 	ConfigureNode func(index int, config *server.Config)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/server"
@@ -44,7 +45,7 @@ type nodeProcess struct {
 	// stop is SIGTERM.
 	stop       context.CancelFunc
 	isStopping bool
-	// ended is closed when the process has exited or was killed. err is then the result of server.Run, if that returned.
+	// ended is closed when the process has exited or was killed. err is then the cause of an exit.
 	ended chan struct{}
 	err   error
 }
@@ -116,16 +117,26 @@ func (c *Cluster) Restart(index int) error {
 	n.host.RestorePower()
 	p.SetWallClockOffset(n.clockOffset)
 	ctx, stop := context.WithCancel(context.Background())
-	config, returned := c.newServerConfig(n), make(chan struct{})
+	config, returned := c.newServerConfig(n), make(chan error, 1)
 	p.stop = stop
-	p.Go(func() {
-		p.err = server.Run(ctx, config)
-		close(returned)
+	exit := func(err error) {
+		select {
+		case returned <- err:
+		default: // Another goroutine of the process came first.
+		}
+	}
+	p.SetPanicHandler(func(cause any) {
+		n.logEvent("panic: %v\n%s", cause, debug.Stack())
+		if !c.config.AllowsPanics {
+			c.t.Errorf("node%d panicked at %s: %v\n%s", index+1, time.Now().Format(logTimeLayout), cause, debug.Stack())
+		}
+		exit(fmt.Errorf("panic: %v", cause))
 	})
+	p.Go(func() { exit(server.Run(ctx, config)) })
 	go func() {
 		select {
 		case <-p.ended:
-		case <-returned:
+		case p.err = <-returned:
 			if n.endProcess(p, fmt.Sprintf("exit: %v", p.err)) && !p.isStopping {
 				c.getExitHandler()(index, p.err)
 			}

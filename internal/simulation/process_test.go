@@ -58,6 +58,16 @@ func TestPauseAndKillApplyToGoroutinesAndTimers(t *testing.T) {
 	})
 }
 
+func TestPanicReachesTheHandlerOfItsProcess(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		var p process.Process
+		causes := make(chan any, 1)
+		p.SetPanicHandler(func(cause any) { causes <- cause })
+		p.Go(func() { time.AfterFunc(time.Second, func() { panic("injected") }) })
+		assert.Equal(t, "injected", <-causes)
+	})
+}
+
 func TestWallClockJumpsInOneProcess(t *testing.T) {
 	RunTest(t, Options{}, func(t *testing.T) {
 		var p process.Process

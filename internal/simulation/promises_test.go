@@ -27,6 +27,7 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 	var recording *check.Recording
 	// The search for a linearization has a timeout, which needs real time.
 	r.AfterRun = func(t *testing.T) {
+		require.NotNil(t, recording, "the run left no history")
 		report, err := recording.Validate()
 		require.NoError(t, err)
 		var text strings.Builder
@@ -71,7 +72,7 @@ func TestPromisesHold(t *testing.T) {
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range planted.Bugs {
 		t.Run(name, func(t *testing.T) {
-			run := checkRun{Options: Options{Failpoints: []string{name}}}
+			run := checkRun{Options: Options{Failpoints: []string{name}}, cluster: Config{AllowsPanics: true}, loadDivisor: 2}
 			run.duration, run.faults = bug.GetSchedule()
 			run.runCheck(t, func(t *testing.T, report *check.Report) { require.NoError(t, bug.VerifyDetection(report)) })
 		})

@@ -50,7 +50,7 @@ type Options struct {
 	SeedCount int
 	// Failpoints are active in addition to failpoint.SmallLimits.
 	Failpoints []string
-	// AfterRun, if set, is called in real time once the processes of a run have ended.
+	// AfterRun, if set, is called in real time once the processes of a run have ended, also after a failure.
 	AfterRun func(*testing.T)
 }
 
@@ -85,10 +85,10 @@ var buildBinary = sync.OnceValues(func() (path string, err error) {
 // own, which executes the calling test function again. So that function must not call t.Parallel or have other effects.
 func RunTest(t *testing.T, options Options, test func(*testing.T)) {
 	if process.IsSupported {
-		runInVirtualTime(t, test)
-		if options.AfterRun != nil && !t.Failed() {
-			options.AfterRun(t)
+		if options.AfterRun != nil {
+			defer options.AfterRun(t)
 		}
+		runInVirtualTime(t, test)
 		return
 	}
 	t.Parallel()

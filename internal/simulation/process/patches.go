@@ -56,6 +56,7 @@ var RuntimePatches = []overlay.Patch{
 		"t.simulatedProcess = getg().simulatedProcess\nt.modify(when, period, f, arg, 0)\nt.init = true"),
 	insertAfter("runtime/time.go", "delay := now - t.when", "if t.simulatedProcess.hasEnded() { t.period = 0 }"),
 	insertAfter("runtime/time.go", "bubble.changegstatus(gp, _Gdead, _Grunning)", "gp.simulatedProcess = t.simulatedProcess"),
+	replaceText("runtime/panic.go", "preprintpanics(&p)\n\n\tfatalpanic", "gp.simulatedProcess.handlePanic(e)\npreprintpanics(&p)\nfatalpanic"),
 	insertAfter("runtime/mgcmark.go", "func scanstack(gp *g, gcw *gcWork) int64 {", "if gp.simulatedProcess.hasEnded() { return 0 }"),
 
 	// Each process has its own wall clock, and all share a monotonic clock.

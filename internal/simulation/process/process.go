@@ -44,6 +44,9 @@ func (p *Process) Kill() {
 	p.state.Kill()
 }
 
+// SetPanicHandler makes a panic that is not recovered call handler and block its goroutine, instead of ending the program.
+func (p *Process) SetPanicHandler(handler func(cause any)) { p.state.OnPanic = handler }
+
 // SetWallClockOffset moves the wall clock of the process, and leaves its monotonic clock alone.
 func (p *Process) SetWallClockOffset(offset time.Duration) { p.state.WallClockOffset = int64(offset) }
 

@@ -8,6 +8,7 @@ const IsSupported = false
 // These declarations let the package compile on the standard runtime, where its functions panic.
 type simulatedProcess struct {
 	WallClockOffset     int64
+	OnPanic             func(any)
 	Go                  func(func())
 	Pause, Resume, Kill func()
 }

@@ -8,7 +8,9 @@ package runtime
 // SimulatedProcess is a set of goroutines and timers. Each belongs to the process of the goroutine that created it.
 type SimulatedProcess struct {
 	// WallClockOffset, in nanoseconds, is added to the wall clock and not to the monotonic clock.
-	WallClockOffset    int64
+	WallClockOffset int64
+	// OnPanic, if set, is called by a goroutine whose panic was not recovered. That goroutine then blocks forever.
+	OnPanic            func(any)
 	isPaused, isKilled bool
 	// held has the goroutines that became ready during a pause.
 	held gList
@@ -115,6 +117,13 @@ func (p *SimulatedProcess) getWallClockOffset() int64 {
 }
 
 func (p *SimulatedProcess) hasEnded() bool { return p != nil && p.isKilled }
+
+func (p *SimulatedProcess) handlePanic(cause any) {
+	if p != nil && p.OnPanic != nil {
+		p.OnPanic(cause)
+		block()
+	}
+}
 
 // Go starts function as a goroutine of p.
 func (p *SimulatedProcess) Go(function func()) {
