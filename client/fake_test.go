@@ -348,9 +348,6 @@ func (f *fakeCluster) applyWrite(request *rootdiffv1.ShardWrite) *rootdiffv1.Sha
 		result.Outcomes = append(result.Outcomes, f.applyTransaction(next.contents, &reader))
 		next.depth = min(next.depth, reader.Depth)
 	}
-	if request.IdempotencyKey != "" && len(result.Outcomes) != 1 {
-		panic(fmt.Sprintf("%d transactions with an idempotency key", len(result.Outcomes)))
-	}
 	if slices.Contains(result.Outcomes, wire.OutcomeChanged) {
 		next.root = wire.Root{Position: Position{Epoch: 1, Generation: next.root.Generation + 1}, Hash: tree.HashValue(fmt.Append(nil, next.contents))}
 		shard.versions = append(shard.versions, next)

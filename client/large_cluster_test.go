@@ -37,7 +37,7 @@ func runCutOffClient(t *testing.T, test func(t *testing.T, client *Client, dialC
 		client, err := New(config)
 		require.NoError(t, err)
 		defer client.Close()
-		client.installTopology(topology)
+		require.Nil(t, client.installTopology(topology))
 		client.nextRefresh = getMonotonicTime() // Virtual time precedes the start of the process.
 		test(t, client, &dialCount)
 	})

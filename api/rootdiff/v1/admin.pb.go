@@ -287,7 +287,7 @@ type NodeStatus struct {
 	FreeDiskBytes   uint64  `protobuf:"varint,12,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	TotalDiskBytes  uint64  `protobuf:"varint,13,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
 	SubscriberCount uint32  `protobuf:"varint,14,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
-	// The version of the program. Empty if the node is down or runs 0.1.0.
+	// The version of the program. Empty if the node is down.
 	Release string `protobuf:"bytes,15,opt,name=release,proto3" json:"release,omitempty"`
 	// The highest format version that the program supports. 0 if the node is down.
 	SupportedFormatVersion uint32 `protobuf:"varint,16,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`

@@ -638,10 +638,8 @@ type ShardWrite struct {
 	// used the session, and the same in all of the session's writes. It lets the shard tell a new
 	// session from an expired one. session_expired is final for a session.
 	KnownIndex uint64 `protobuf:"varint,6,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
-	// Packed transactions. From format version 2 on, each may have an idempotency key.
+	// Packed transactions. Each may have an idempotency key.
 	Transactions []byte `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	// Deduplicates across sessions. Requires exactly one transaction, without a key of its own.
-	IdempotencyKey string `protobuf:"bytes,8,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// True if an earlier attempt may have been applied. Such a write is admitted into the disk reserve,
 	// because disk_full would leave its outcome unknown.
 	MayBeApplied  bool `protobuf:"varint,9,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
@@ -726,13 +724,6 @@ func (x *ShardWrite) GetTransactions() []byte {
 		return x.Transactions
 	}
 	return nil
-}
-
-func (x *ShardWrite) GetIdempotencyKey() string {
-	if x != nil {
-		return x.IdempotencyKey
-	}
-	return ""
 }
 
 func (x *ShardWrite) GetMayBeApplied() bool {
@@ -1129,18 +1120,17 @@ type PageRead struct {
 	// identical one, so that both share their pages.
 	AcceptsEarlierTo bool `protobuf:"varint,13,opt,name=accepts_earlier_to,json=acceptsEarlierTo,proto3" json:"accepts_earlier_to,omitempty"`
 	// Unless empty, the page has no key after end_key. If it reaches that key, its last_key is end_key, and
-	// it is not done. A node of format version 1 ignores this field and those below, which is just as exact.
+	// it is not done.
 	EndKey []byte `protobuf:"bytes,20,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Unless 0, a page that is cut short may divide the rest into ranges with about this many bytes of changes.
 	SplitBytes         uint32 `protobuf:"varint,21,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
 	AcceptsCompression bool   `protobuf:"varint,22,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
-	// Limits a snapshot to up to 256 key ranges, each as its after_key and its end_key. This field and hash_ratio
-	// need format version 2.
+	// Limits a snapshot to up to 256 key ranges, each as its after_key and its end_key.
 	RangeBounds [][]byte `protobuf:"bytes,23,rep,name=range_bounds,json=rangeBounds,proto3" json:"range_bounds,omitempty"`
 	// As in ReadRangesRequest. Each change of the page is then the hash of a range, with its end as the key.
 	HashRatio uint32 `protobuf:"varint,24,opt,name=hash_ratio,json=hashRatio,proto3" json:"hash_ratio,omitempty"`
 	// Also returns the keys that are equal at from and to, but differ at a root in between: as an update, or as a
-	// delete if the key is absent. The diff then leads to to from any mixture of those roots. Needs format version 2.
+	// delete if the key is absent. The diff then leads to to from any mixture of those roots.
 	IncludesRevertedKeys bool `protobuf:"varint,25,opt,name=includes_reverted_keys,json=includesRevertedKeys,proto3" json:"includes_reverted_keys,omitempty"`
 	// The slot that the cursor of the page will name, or 0. If the name is held and the slot is not open, the answer is slot_closed.
 	SlotNameHash  uint64 `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
@@ -2030,7 +2020,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\xb1\x02\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x8e\x02\n" +
 	"\n" +
 	"ShardWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -2040,9 +2030,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x15acknowledged_sequence\x18\x05 \x01(\x04R\x14acknowledgedSequence\x12\x1f\n" +
 	"\vknown_index\x18\x06 \x01(\x04R\n" +
 	"knownIndex\x12\"\n" +
-	"\ftransactions\x18\a \x01(\fR\ftransactions\x12'\n" +
-	"\x0fidempotency_key\x18\b \x01(\tR\x0eidempotencyKey\x12$\n" +
-	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeApplied\"\xc3\x01\n" +
+	"\ftransactions\x18\a \x01(\fR\ftransactions\x12$\n" +
+	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeAppliedJ\x04\b\b\x10\t\"\xc3\x01\n" +
 	"\x10ShardWriteResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12\x14\n" +

@@ -662,13 +662,6 @@ func (m *ShardWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.IdempotencyKey) > 0 {
-		i -= len(m.IdempotencyKey)
-		copy(dAtA[i:], m.IdempotencyKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IdempotencyKey)))
-		i--
-		dAtA[i] = 0x42
-	}
 	if len(m.Transactions) > 0 {
 		i -= len(m.Transactions)
 		copy(dAtA[i:], m.Transactions)
@@ -2210,10 +2203,6 @@ func (m *ShardWrite) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownIndex))
 	}
 	l = len(m.Transactions)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.IdempotencyKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4471,42 +4460,6 @@ func (m *ShardWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Transactions = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.IdempotencyKey = stringValue
 			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {

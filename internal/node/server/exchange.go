@@ -131,30 +131,27 @@ func (e *exchangeHandler) validateWrite(request *rootdiffv1.ShardWrite) (write s
 	}
 	if err := errors.Join(
 		wire.CheckSize("packed transaction size in bytes", len(request.Transactions), wire.MaxShardWriteBytes),
-		wire.CheckSize("idempotency key size in bytes", len(request.IdempotencyKey), wire.MaxIdempotencyKeyBytes),
 		e.principal.CheckRight(auth.Write),
 	); err != nil {
 		return write, err
 	}
 	write.IsWriteBack = true
-	hasKeyedTransaction := false
 	reader := &e.transactions
 	for reader.Reset(request.Transactions); reader.Next(); write.TransactionCount++ {
 		if err := e.validateTransaction(request.Shard, reader.Depth, reader.Operations); err != nil {
 			return write, err
 		}
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
-		hasKeyedTransaction = hasKeyedTransaction || len(reader.IdempotencyKey) > 0
 	}
 	if err := reader.Err(); err != nil {
 		return write, err
 	}
-	if write.TransactionCount == 0 || request.IdempotencyKey != "" && (write.TransactionCount > 1 || hasKeyedTransaction) {
-		return write, apierror.New(apierror.InvalidArgument, "the write has %d transactions; expected at least 1, and with idempotency_key exactly 1 that has no key of its own", write.TransactionCount)
+	if write.TransactionCount == 0 {
+		return write, apierror.New(apierror.InvalidArgument, "the write has 0 transactions, expected at least 1")
 	}
 	write.Command = shard.Command{
 		Session: shard.SessionID(request.Session), Sequence: request.Sequence, AcknowledgedSequence: request.AcknowledgedSequence,
-		KnownIndex: request.KnownIndex, IdempotencyKey: []byte(request.IdempotencyKey), Transactions: request.Transactions,
+		KnownIndex: request.KnownIndex, Transactions: request.Transactions,
 	}
 	return write, nil
 }

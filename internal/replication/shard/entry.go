@@ -26,8 +26,9 @@ type SessionID [16]byte
 type Command struct {
 	Session                                    SessionID
 	Sequence, AcknowledgedSequence, KnownIndex uint64
-	IdempotencyKey                             []byte
-	Transactions                               []byte
+	// IdempotencyKey is set only in entries of formats 1 to 3, for a single transaction.
+	IdempotencyKey []byte
+	Transactions   []byte
 }
 
 // entryHeader precedes the commands of a log entry.
