@@ -36,8 +36,9 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 			"Binary data goes in key_base64 and value_base64. With --key-template, any table is stored as JSON objects.\n" +
 			"A file is checked completely before the first write;\n" +
 			"a pipe is imported up to its first bad line.",
-		Example: "  rootdiff import parcels.csv --key-template 'parcels/${tracking_number}'\n  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  rootdiff import parcels.csv --key-template 'parcels/${tracking_number}'\n" +
+			"  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
+		Args: cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			startedAt := time.Now()
 			result, err := runImport(ctx, command, append(arguments, "-")[0], &options)
@@ -51,9 +52,11 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 			case options.isDryRun:
 				fmt.Fprintf(command.stdout, "%d records are valid; nothing was written\n", result.RecordCount)
 			case options.IfAbsent:
-				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n", result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
+				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n",
+					result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
 			default:
-				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n", result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
+				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n",
+					result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
 			}
 			return err
 		}),

@@ -20,7 +20,8 @@ func validatePaths(command *cobra.Command, arguments []string) (err error) {
 	validatePath := func(name, path string) {
 		if match := urlSchemePattern.FindStringSubmatch(path); match != nil && err == nil {
 			// The rest of a URL may hold a password.
-			err = newUsageError(`%s is a URL with the unsupported scheme %q, expected a local path; a local directory named "%[2]s:" needs the prefix "./"`, name, match[1])
+			err = newUsageError(`%s is a URL with the unsupported scheme %q, expected a local path; a local directory named "%[2]s:" needs the prefix "./"`,
+				name, match[1])
 		}
 	}
 	if name := pathUsagePattern.FindString(command.Use); name != "" {

@@ -45,7 +45,8 @@ type importState struct {
 
 // loadImportState returns the state in path, or else the initial one, with the operation id. It must follow the
 // BeginOperation of id, which excludes the delayed steps of an undo.
-func loadImportState(ctx context.Context, store *client.Client, path string, job importJob, id client.OperationID, options *ImportOptions) (importState, error) {
+func loadImportState(ctx context.Context, store *client.Client, path string, job importJob, id client.OperationID,
+	options *ImportOptions) (importState, error) {
 	var saved importState
 	isFound, err := readState(path, &saved)
 	if err != nil {
