@@ -1,4 +1,4 @@
-# K29: A held consumer can still get `resnapshot` (open)
+# K29: A held consumer can still get `resnapshot`
 
 - **Found by:** A developer of the project (a model), from the design; an independent tester (a model) reproduced it.
 - **Symptom:** The cursor of a page of a `Diff` from a held root was refused once the diff's target had expired.
@@ -9,3 +9,4 @@
   that an earlier page had added. But it also delivered that page's unchanged key as an add again. That breaks the promise of each key once however often a diff is resumed, and would make a
   consumer of events act twice, so it was not kept. Holding a diff's target was not built: without a consumer's name, any reader's diff would enlarge the hold.
 - **Test:** `TestDiffFromHeldCursorResumesAfterItsTargetHasExpired`.
+- **Resolution:** Closed by [slots](../slots.md). A `Diff` reopens the slot of its cursor, and a run without reports gets no root. `TestDiffFromHeldCursorResumesAfterItsTargetHasExpired`, `TestOnlyAHeldConsumerWaitsForItsReport`.

@@ -8,3 +8,4 @@
 - **Tried and undone:** In format version 3 a leader put the clock's lost time into its next entry, and the shard state kept those pauses. After 12 s without a quorum and a restart of all nodes, a cursor of about 18.5 s was listed with 17.3 s instead of 5.4 s. But it listed valid cursors as expired ([theld-1](theld-1-late-commit-overstates-an-age.md)), and still missed an outage of every replica.
 - **Tests:** `TestNewMetadataLeaderReportsNoLeaderlessShards`, `TestCursorAgeIncludesSlowCommits`, `TestClockLossesDateEachStamp`; expected failure: `TestCursorAgeIncludesSlowCommitsBeforeARestart`.
 - **Cost:** At most 16 KiB per replica.
+- **Resolution:** Closed by [slots](../slots.md). A replica reports the age of a stamp from before its start as unknown, and the lag is then the time since the slot was last current. `TestAgeOfAStampFromBeforeARestartIsUnknown`, `TestCursorOfUnknownAgeLagsSinceItsSlotWasCurrent`.

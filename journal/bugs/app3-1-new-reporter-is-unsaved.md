@@ -8,3 +8,4 @@
 - **Open:** The leader's stop still loses a run that is killed before the commit, that ends while the metadata group cannot commit for 2 s, or whose hold is placed afterwards. Only delivering no batch before that commit would cover these, which would stop every starting named consumer during an outage of the metadata group.
 - **Test:** `TestReportThatWidensAHoldIsReplicatedAtOnce`, `TestLastReportOfAHeldRunWaitsForItsCommit`, and on a real node `TestShortHeldRunSurvivesTheMetadataLeader`; expected failure: `TestReportSurvivesALeaderThatStopsBeforeItsCommit`.
 - **Cost:** One saved record per start of a named consumer, and an early round if it is held. A held `Follow` makes one more call at its end, and returns up to 2 s later without a metadata leader. With more than 17 running processes under one name, every report counts as new: an independent tester (a model) measured 534 KB of log in 20 s for 30 held ones, against 24 KB before.
+- **Resolution:** Closed by [slots](../slots.md). That includes app3-7: a held run gets no root before its slot is committed. `TestOnlyAHeldConsumerWaitsForItsReport`, `TestOpenedSlotSurvivesTheMetadataLeader`.

@@ -11,3 +11,4 @@
   48 h beyond the retention, although a hold must cost a current consumer nothing. It was not kept.
 - **Test:** `TestHoldCoversEveryReporterOfAnInstance`; expected failure: `TestHoldCoversTwoProcessesWithoutReporterIDs`.
 - **Cost:** A process that never returns is held up to the limit. More than 17 processes of one instance hold all history up to it.
+- **Resolution:** Closed by [slots](../slots.md). Each store of cursors has its own slot, and no client of an earlier release connects. `TestHoldCoversEachStoreOfCursors`.

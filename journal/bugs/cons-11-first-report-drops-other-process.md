@@ -13,3 +13,4 @@
   the 48 h beyond the retention, in place of none. It was not kept, since it can triple the history of every held consumer to protect only those that share a name.
 - **Test:** `TestFirstReportKeepsTheHoldOfAnotherProcess`; expected failure: `TestRestartAfterALostReportKeepsTheHoldOfAnotherProcess`. Not run on real processes.
 - **Cost:** In those cases a predecessor stays held up to the limit.
+- **Resolution:** Closed by [slots](../slots.md). A run replaces only the slot that its cursors name. `TestHoldCoversEachStoreOfCursors`, `TestEveryDeliveredCursorIsHeld`.

@@ -1,4 +1,4 @@
-# tgroups2-2: restarts beside a process with the same name hold all history (open)
+# tgroups2-2: restarts beside a process with the same name hold all history
 
 - **Found by:** an independent tester of the fixes of consumer groups (a model).
 - **Symptom:** Two processes shared a held name, and one kept restarting. On three nodes, the fourth restart made the roots between the first two diffable past the retention, and each further one added the next interval. It costs disk space, up to the hold's limit; no answer is wrong.
@@ -7,3 +7,4 @@
 - **Tried:** Removing the predecessor in spite of `mayHavePassed` passes the test below, but releases a needed cursor in `TestOverlappingRestartKeepsTheHoldOfAnotherProcess`. More ranges were not tried: every log entry of the shard carries them, and any bound only postpones the join.
 - **Test:** `TestRestartsBesideAnotherProcessHoldNoHistoryBetweenThem`, an expected failure.
 - **Cost:** None.
+- **Resolution:** Closed by [slots](../slots.md). A restart reuses its slot. `TestRestartsBesideAnotherProcessHoldNothingExtra`, `TestRestartsContinueTheSlotOfTheirCursors`.

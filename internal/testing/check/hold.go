@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -70,32 +71,42 @@ func (r *run) readHeldDiff(ctx context.Context, random *rand.Rand, shard uint32,
 	}
 }
 
-// hasExpiredTarget reports whether d was refused after its target's retention period. A hold keeps only the source.
+// hasExpiredTarget reports whether d was refused after its target's retention period. Without a slot, a hold keeps only the source.
 func (d *Diff) hasExpiredTarget(retention time.Duration) bool {
 	return d.IsRefused && len(d.Targets) > 0 && d.Return-max(d.Call, d.TargetCall) >= retention
 }
 
-// followBriefly returns the last complete root of each shard.
+// followBriefly returns the last complete root of each shard. Its cursor has no slot, which each diff would reopen, so that
+// the held range would never end.
 func (r *run) followBriefly(ctx context.Context, shards []uint32) (map[uint32]deliveredRoot, error) {
 	store, err := r.newRoleClient(roleRead)
 	if err != nil {
 		return nil, err
 	}
 	defer store.Close()
-	followContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stopLater := sync.OnceFunc(func() { time.AfterFunc(heldConsumerLifetime, cancel) })
+	var isCrashed atomic.Bool
+	stopLater := sync.OnceFunc(func() {
+		time.AfterFunc(heldConsumerLifetime, func() {
+			isCrashed.Store(true)
+			_ = store.Close() // Like a crash, this sends no final report.
+		})
+	})
 	roots := map[uint32]deliveredRoot{}
-	err = store.Follow(followContext, client.FollowOptions{Shards: shards, ConsumerName: "held"}, func(_ context.Context, batch *client.Batch) error {
+	err = store.Follow(ctx, client.FollowOptions{Shards: shards, ConsumerName: "held"}, func(_ context.Context, batch *client.Batch) error {
 		if batch.Done {
-			roots[batch.Shard] = deliveredRoot{convertRoot(batch.Position, batch.Root), batch.Cursor, r.getTime()}
+			info, err := client.ParseCursor(batch.Cursor)
+			if err != nil {
+				return err
+			}
+			info.Slot = client.SlotID{}
+			roots[batch.Shard] = deliveredRoot{convertRoot(batch.Position, batch.Root), info.GetCursor(), r.getTime()}
 		}
 		if len(roots) == len(shards) {
 			stopLater()
 		}
 		return nil
 	})
-	if followContext.Err() == nil {
+	if !isCrashed.Load() && ctx.Err() == nil {
 		return nil, err
 	}
 	return roots, ctx.Err()
