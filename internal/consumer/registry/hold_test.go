@@ -3,6 +3,7 @@ package registry
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -267,6 +268,8 @@ func TestSlotOfAGroupFollowsItsCommittedCursorsAndItsHeartbeats(t *testing.T) {
 		time.Sleep(closingDuration)
 		f.advanceShards(40)
 		// The next coordinator knows only an earlier request, and its clock is behind.
+		f.endTerm()
+		synctest.Wait()
 		setGroup(10, 900)
 		f.changeLeader()
 		time.Sleep(closingDuration)
