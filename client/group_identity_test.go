@@ -93,6 +93,10 @@ func TestOtherClusterRefusesHeartbeatsAndReportsAsUnavailable(t *testing.T) {
 			r.switchClusters()
 			// Every fourth heartbeat has the cursors.
 			waitUntil(t, func() bool { return foreignCallCount.Load() > 4 || t.Failed() })
+			// A member with exclusive leases would wait for its cluster before it ends.
+			r.target.Store(r.original.Endpoints()[0])
+			r.replacement.Kill(0)
+			require.NoError(t, r.original.Restart(0))
 		})
 	}
 }
