@@ -58,6 +58,8 @@ stored format changes. The cost is in the first diff after each assignment: it c
 
 ### Late batches
 
+The rewinds of this section were replaced by [exclusive leases and fenced sinks](stored-cursors.md).
+
 That left a member which is paused with a batch, and applies it after its successor. The second version only documented it. Its two rules for returning members, a local lease
 check and a forced release, also depended on state that a new coordinator lacks.
 

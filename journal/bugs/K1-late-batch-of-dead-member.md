@@ -12,3 +12,5 @@
 - **Tests:** `TestUnconfirmedLateBatchOfStreamIsRepaired/disconnect`, `TestLateBatchOfMemberThatReturnsAndDiesIsRepaired`, `TestLateBatchOfGoMemberThatDiesAfterItsReturnIsRepaired`;
   expected failure: `TestLateBatchOfMemberThatDiesSilentlyIsRepaired`.
 - **Cost:** Such a rewind repeats the shard's changes since the takeover, also if the member had applied nothing. It needs format version 3.
+- **Resolution:** [Exclusive leases and fenced sinks](../stored-cursors.md) replace the rewind: a late batch is impossible, or has a lower version. Tests:
+  `TestShardWaitsForTheUnconfirmedBatchOfAStream`, `TestFencedSinkIgnoresTheLateBatchOfAStream`, `TestCopyEndsEqualToTheRoot`.

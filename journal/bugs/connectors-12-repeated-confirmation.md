@@ -8,3 +8,5 @@
 - **Open:** A killed member's lease never settles, so telling its repeat from a late batch needs one batch count per crash, for ever, in replicated memory. Any bound evicts some. Ignoring
   an evicted lease's receipt would leave a late batch unrepaired, which is worse than a repeat.
 - **Test:** `TestRepeatedConfirmationNeverRewinds`, `TestSettledLeaseIsRecognizedAfterAnyNumberOfHandovers`; expected failure: `TestFirstRepeatAfterManyCrashesDoesNotRewind`.
+- **Resolution:** [Exclusive leases and fenced sinks](../stored-cursors.md) have no rewind, and a confirmation of a former lease is ignored. Test:
+  `TestConfirmationOfAFormerLeaseNeverMovesTheCursor`.

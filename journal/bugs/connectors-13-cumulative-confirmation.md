@@ -9,3 +9,5 @@
   [K1](K1-late-batch-of-dead-member.md).
 - **Test:** `TestUnconfirmedLateBatchOfStreamIsRepaired/confirm_last_cursor`; expected failure: `TestCursorOfALaterStreamCoversALateBatch`.
 - **Cost:** Longer cursors meanwhile. A stream with 33 unconfirmed leases of one shard ends with `unavailable`.
+- **Resolution:** With [exclusive leases and fenced sinks](../stored-cursors.md), no confirmation needs to report a late batch. Tests:
+  `TestShardWaitsForTheUnconfirmedBatchOfAStream`, `TestCopyEndsEqualToTheRoot`.

@@ -9,3 +9,5 @@
   for every killed member would be a hold without a limit.
 - **Test:** `TestHoldCoversTheRewindOfAPausedMember`; expected failure: `TestReportAfterTheRetentionKeepsTheStoredCursorDiffable`.
 - **Cost:** A killed member of a held group costs as much as an absent consumer, up to the limit.
+- **Resolution:** [Exclusive leases and fenced sinks](../stored-cursors.md) have no rewind, so a returning member cannot lead to an expired root. Test:
+  `TestConfirmationOfAFormerLeaseNeverMovesTheCursor`.

@@ -17,3 +17,5 @@
   cannot take it, yet they send the same requests to the same state: a group that began after the backup leaves no trace in it.
 - **Test:** `TestMemberWithStoredCursorsClearsTheShardsOfAReplacedCluster`, on real nodes; expected failure: `TestMemberThatStartsAfterARestoreClearsTheRemovedShards`.
 - **Cost:** Each member gets those empty snapshots.
+- **Resolution:** `backup restore` stores the former shard counts, and manifests carry them on. The coordinator assigns each vacated shard until
+  one empty snapshot of it is confirmed, so a member that indexes by its assignment can take the batch. Test: `TestMemberThatStartsAfterARestoreClearsTheRemovedShards`.
