@@ -194,6 +194,29 @@ func TestReopenedStreamContinuesAsItsMember(t *testing.T) {
 	}
 }
 
+func TestConfirmedStreamLeavesItsGroupWhenItsNodeStops(t *testing.T) {
+	r := newSharedRow(t, false)
+	// One of the nodes leads the metadata group.
+	for index := range r.Nodes() {
+		connection, err := r.Nodes()[index].DialListener()
+		require.NoError(t, err)
+		stream, err := v1.NewStoreClient(connection).Follow(r.newContext(), &v1.FollowRequest{Group: "dock"})
+		require.NoError(t, err)
+		var response *v1.FollowResponse
+		for len(response.GetBatches()) == 0 {
+			response, err = stream.Recv()
+			require.NoError(t, err)
+		}
+		confirmation := client.Confirmation{Group: "dock", Cursors: []client.Cursor{client.Cursor(response.Batches[0].Cursor)}}
+		require.NoError(t, r.store.ConfirmCursors(r.newContext(), confirmation))
+		require.NoError(t, r.Terminate(index))
+		require.NoError(t, errors.Join(connection.Close(), r.Restart(index), r.WaitUntilReplicated(r.newContext())))
+	}
+	r.putValue("delivered")
+	r.startMember("")
+	r.waitForValue("delivered")
+}
+
 func TestFencedSinkIgnoresTheLateBatchOfAStream(t *testing.T) {
 	r := newSharedRow(t, true)
 	_, late := r.receiveBatch(&v1.FollowRequest{})

@@ -99,7 +99,7 @@ func (g *group) storeCursor(state *shardState, cursor string, startsSnapshot boo
 // it had a batch to confirm, or nil.
 func (g *group) findOverdueShard(heartbeat *rootdiffv1.GroupHeartbeat, held heldLeases, now time.Time) *shardState {
 	sender := g.members[heartbeat.Member]
-	if g.mode == modeExclusive || sender == nil {
+	if sender == nil {
 		return nil
 	}
 	for index := range g.placements {

@@ -155,10 +155,11 @@ func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShar
 		return err
 	}
 	g.recordEndedLeases(heartbeat, held, now)
-	if state := g.findOverdueShard(heartbeat, held, now); state != nil {
+	overdue := g.findOverdueShard(heartbeat, held, now)
+	if overdue != nil && g.mode != modeExclusive {
 		g.releaseMember(heartbeat.Member, now)
 		return apierror.New(apierror.SlowSubscriber, "member %q of group %q has confirmed no batch of shard %d for %s, so its shards have passed on",
-			heartbeat.Member, g.id.Name, state.Shard, wire.GroupStallTimeout)
+			heartbeat.Member, g.id.Name, overdue.Shard, wire.GroupStallTimeout)
 	}
 	if heartbeat.IsLeaving || now.Sub(leaseStart) >= wire.GroupLeaseDuration || heartbeat.IsStalled && g.mode != modeExclusive {
 		g.removeMember(heartbeat.Member)
@@ -170,6 +171,7 @@ func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShar
 		})
 		g.lastRenewedMember = g.renewMember(heartbeat.Member, claimedShards, leaseStart, now)
 		g.lastRenewedMember.mustConfirm, g.lastRenewedMember.processID = !heartbeat.IsConfirmationOptional, heartbeat.ProcessId
+		g.lastRenewedMember.isStalled = heartbeat.IsStalled || overdue != nil
 	}
 	return nil
 }
@@ -210,13 +212,14 @@ func (c *Coordinator) RemoveGroup(id ID) {
 }
 
 // RemoveMember passes on the shards of a stopped member, in each group with name and, unless it is nil, instance. It returns those groups.
-// It changes nothing and fails with condition_failed if the member is live, or with not_found if it holds no lease.
+// It changes nothing and fails with condition_failed if the member is live and no shard waits for it, or with not_found if it holds no lease.
+// A proxy renews the membership of a consumer that has stopped.
 func (c *Coordinator) RemoveMember(name string, instance *string, memberID string, now time.Time) (consumers []*rootdiffv1.ConsumerStatus, _ error) {
 	var matches []*group
 	for id, g := range c.groups {
 		switch {
 		case id.Name != name || instance != nil && id.Instance != *instance:
-		case g.isLive(memberID, now):
+		case g.isLive(memberID, now) && !slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID && g.isOverdue(state, now) }):
 			return nil, apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
 		case slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID }):
 			matches = append(matches, g)

@@ -187,6 +187,11 @@ func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
 	}
 }
 
+func TestProxyKeepsItsShardsIfItIsTheFirstToReachANewCoordinator(t *testing.T) {
+	result := newHarness(t, 2).sendRequest(&rootdiffv1.GroupHeartbeat{Member: "a", Shards: []uint32{1}, NeedsKeepAlive: true})
+	require.Equal(t, []uint32{1}, result.Assignment.Shards)
+}
+
 func TestProxyDoesNotKeepAPausedMemberAlive(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	s.addMembers(1)

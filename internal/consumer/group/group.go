@@ -171,7 +171,8 @@ func (g *group) getLeaseStart(heartbeat *rootdiffv1.GroupHeartbeat, now time.Tim
 		return now
 	}
 	// After an absence of the coordinator, the proxy's heartbeat may be the first to arrive.
-	if len(heartbeat.Shards) > 0 && (now.Sub(g.contactAt) >= wire.GroupLeaseDuration || now.Before(g.waitUntil)) {
+	isFirst := now.Sub(g.contactAt) >= wire.GroupLeaseDuration || g.modeSetAt.Equal(now)
+	if len(heartbeat.Shards) > 0 && (isFirst || now.Before(g.waitUntil)) {
 		g.keepAlives[heartbeat.Member] = now
 	}
 	return g.keepAlives[heartbeat.Member]

@@ -195,7 +195,16 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 	}
 }
 
-// listBlockingMembers returns, in the order of their IDs, the holders that have expired or left a batch unconfirmed for as long.
+// isOverdue reports whether a shard waits for a member that has expired or stalled, or has left an ended lease unconfirmed for as long as a membership lasts.
+func (g *group) isOverdue(state *shardState, now time.Time) bool {
+	if state.LeaseState == leaseEnded {
+		return now.Sub(state.endedAt) >= wire.GroupLeaseDuration
+	}
+	holder := g.members[state.Holder]
+	return g.isBlocked(state, now) || holder != nil && holder.isStalled
+}
+
+// listBlockingMembers returns the holders of the overdue leases, in the order of their IDs.
 // Beyond maxCount, one element without an ID has the shards of all others.
 func (g *group) listBlockingMembers(maxCount int, now time.Time) (blockers []*rootdiffv1.BlockingMember) {
 	if g.mode != modeExclusive || now.Before(g.waitUntil) {
@@ -203,8 +212,7 @@ func (g *group) listBlockingMembers(maxCount int, now time.Time) (blockers []*ro
 	}
 	shardsByHolder := map[string][]uint32{}
 	for _, state := range g.states {
-		isOverdue := state.LeaseState == leaseEnded && now.Sub(state.endedAt) >= wire.GroupLeaseDuration
-		if isOverdue || state.LeaseState == leaseActive && g.isBlocked(state, now) {
+		if g.isOverdue(state, now) {
 			shardsByHolder[state.Holder] = append(shardsByHolder[state.Holder], state.Shard)
 		}
 	}

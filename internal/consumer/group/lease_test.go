@@ -232,6 +232,12 @@ func TestStalledMemberLosesItsShardsUnlessTheyAreExclusive(t *testing.T) {
 			}
 			h.runProcesses(time.Second, standBy)
 			require.Equal(t, isFenced, len(standBy.shards) == 1, "fenced %t, cause %s", isFenced, cause)
+			if !isFenced {
+				require.Equal(t, "a", standBy.blockers[0].Member)
+				_, err := h.coordinator.RemoveMember(groupName, nil, "a", h.now)
+				require.NoError(t, err)
+				require.ErrorIs(t, stalled.renew(), apierror.ConditionFailed)
+			}
 		}
 	}
 }

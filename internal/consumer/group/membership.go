@@ -26,6 +26,8 @@ type member struct {
 	mustConfirm bool
 	// processID is that of the last heartbeat with stored cursors, or 0.
 	processID uint64
+	// isStalled is true in modeExclusive if the member would have lost its shards in any other mode.
+	isStalled bool
 }
 
 // placement says which member has one shard. It moves from owner to target only once the owner has released it or

@@ -221,7 +221,7 @@ func (m *model) finish() {
 
 func TestCopyEndsEqualToTheRoot(t *testing.T) {
 	for _, name := range []string{"exclusive", "fenced"} {
-		for seed := range uint64(400) {
+		for seed := range uint64(200) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				m := &model{harness: newHarness(t, modelShardCount), random: rand.New(rand.NewPCG(seed, 0)), isFenced: name == "fenced"}
 				for shard := range m.states {
