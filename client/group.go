@@ -57,7 +57,8 @@ func (e *BlockedGroupError) Error() string {
 
 // ConfirmCursors is needed only by a Follow with DeferConfirmation. It fails with ErrNotFound if the group has never had a member.
 func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) error {
-	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member, IsLeaving: confirmation.IsLeaving}
+	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member,
+		IsLeaving: confirmation.IsLeaving}
 	for _, cursor := range confirmation.Cursors {
 		if !utf8.ValidString(string(cursor)) {
 			return apierror.New(apierror.InvalidArgument, "cursor %.40q is damaged: expected UTF-8", cursor)
@@ -103,6 +104,11 @@ func (c *cluster) confirmCursors(ctx context.Context, request *rootdiffv1.Confir
 
 // retryGroupCall repeats an idempotent call until it succeeds, is refused, or ctx or the cluster ends.
 func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string) *Error) error {
+	return retryCall(ctx, c.lifetime, call)
+}
+
+// retryCall makes no further attempt after the end of lifetime.
+func retryCall(ctx, lifetime context.Context, call func(address *string) *Error) error {
 	var address string
 	for failureCount := 1; ; failureCount++ {
 		err := call(&address)
@@ -111,8 +117,8 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 			return nil
 		case isFinalRefusal(err):
 			return err
-		case c.getError() != nil:
-			return c.getError()
+		case lifetime.Err() != nil:
+			return apierror.Convert(context.Cause(lifetime))
 		case !wait.Sleep(ctx, wait.GetBackoff(failureCount, groupRetryDelay, wire.GroupHeartbeatInterval)):
 			return newTimeoutError("group request", err, ctx.Err())
 		}
@@ -279,7 +285,8 @@ func (m *groupMember) retryConsumerCall(ctx context.Context, subject string, fai
 
 // followShards returns errReassigned after the assignment has changed. It lets the running handlers finish first.
 // With StoreCursors it returns errLeaseExpired in place of a handler call, if another member may have the shard.
-func (m *groupMember) followShards(ctx context.Context, selection *diffSelection, shards []uint32, cursors map[uint32]Cursor, handler func(context.Context, *Batch) error) error {
+func (m *groupMember) followShards(ctx context.Context, selection *diffSelection, shards []uint32, cursors map[uint32]Cursor,
+	handler func(context.Context, *Batch) error) error {
 	options := *m.options
 	options.Shards, options.ConsumerName, options.OnHeartbeat = shards, "", m.sendHeartbeatNotification
 	if options.LoadCursors != nil || options.StoreCursors {

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -142,11 +141,13 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.cluster.lifetime), timeout)
 	defer cancel()
-	err := m.cluster.retryGroupCall(ctx, func(address *string) *Error {
+	// Close keeps the connections open for this long.
+	defer context.AfterFunc(m.cluster.lifetime, func() { time.AfterFunc(wire.GroupHeartbeatTimeout, cancel) })()
+	err := retryCall(ctx, context.Background(), func(address *string) *Error {
 		_, err := m.sendHeartbeat(ctx, address, heartbeat)
 		return err
 	})
-	if hasExclusiveLeases && errors.Is(err, ErrUnavailable) {
+	if hasExclusiveLeases && err != nil && !isFinalRefusal(apierror.Convert(err)) {
 		m.options.OnError(fmt.Errorf("leave the group: %w; %w", err, &BlockedGroupError{Group: heartbeat.Group, Member: m.id, Shards: heartbeat.Shards}))
 	}
 }
@@ -160,7 +161,8 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 	defer m.mutex.Unlock()
 	options := m.options
 	heartbeat := &rootdiffv1.GroupHeartbeat{
-		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive, Shards: mergeShards(m.assignedShards, m.followedShards),
+		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive,
+		Shards:        mergeShards(m.assignedShards, m.followedShards),
 		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, AllowsResnapshot: options.AllowResnapshot,
 		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
 	}

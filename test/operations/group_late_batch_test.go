@@ -25,6 +25,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 // sharedRow is the copy of the key "parcel" that the members of the group "dock" share.
@@ -144,10 +145,12 @@ func (r *sharedRow) readEventLine(lastEventID, text string) (eventID, line strin
 func TestShardWaitsForTheUnconfirmedBatchOfAStream(t *testing.T) {
 	for name, endWait := range map[string]func(r *sharedRow, member string, late *v1.ChangeBatch){
 		"confirmation": func(r *sharedRow, _ string, late *v1.ChangeBatch) {
-			require.NoError(r.t, r.store.ConfirmCursors(r.newContext(), client.Confirmation{Group: "dock", Cursors: []client.Cursor{client.Cursor(late.Cursor)}}))
+			require.NoError(r.t, r.store.ConfirmCursors(r.newContext(),
+				client.Confirmation{Group: "dock", Cursors: []client.Cursor{client.Cursor(late.Cursor)}}))
 		},
 		"departure": func(r *sharedRow, member string, _ *v1.ChangeBatch) {
-			response, err := http.PostForm("http://"+r.Nodes()[0].HTTPAddress+"/v1/confirm", url.Values{"group": {"dock"}, "member": {member}, "is_leaving": {"true"}})
+			response, err := http.PostForm("http://"+r.Nodes()[0].HTTPAddress+"/v1/confirm",
+				url.Values{"group": {"dock"}, "member": {member}, "is_leaving": {"true"}})
 			require.NoError(r.t, err)
 			require.NoError(r.t, response.Body.Close())
 			require.Equal(r.t, http.StatusOK, response.StatusCode)
@@ -195,8 +198,15 @@ func TestReopenedStreamContinuesAsItsMember(t *testing.T) {
 }
 
 func TestConfirmedStreamLeavesItsGroupWhenItsNodeStops(t *testing.T) {
-	r := newSharedRow(t, false)
-	// One of the nodes leads the metadata group.
+	for _, nodeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { testConfirmedStreamLeaves(t, nodeCount) })
+	}
+}
+
+func testConfirmedStreamLeaves(t *testing.T, nodeCount int) {
+	t.Parallel()
+	r := &sharedRow{cluster: &cluster{clustertest.Start(t, localcluster.Config{NodeCount: nodeCount, ShardCount: 1}), t}}
+	r.store = r.newClient()
 	for index := range r.Nodes() {
 		connection, err := r.Nodes()[index].DialListener()
 		require.NoError(t, err)

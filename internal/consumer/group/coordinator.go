@@ -184,7 +184,8 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 	// The last heartbeat of a process may overtake its first, which must then find the process ended.
 	isUnanswered := heartbeat.IsLast && heartbeat.AnswerCount == 0
 	if heartbeat.IsConfirmation || (heartbeat.IsLeaving || heartbeat.IsLast) && !isUnanswered {
-		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group, heartbeat.Prefixes)
+		return nil, apierror.New(apierror.NotFound, "group %q with the prefixes %q does not exist; its first member creates it", heartbeat.Group,
+			heartbeat.Prefixes)
 	}
 	shards, err := listShards(heartbeat.Prefixes, shardCount)
 	if err == nil {
@@ -219,7 +220,8 @@ func (c *Coordinator) RemoveMember(name string, instance *string, memberID strin
 	for id, g := range c.groups {
 		switch {
 		case id.Name != name || instance != nil && id.Instance != *instance:
-		case g.isLive(memberID, now) && !slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID && g.isOverdue(state, now) }):
+		case g.isLive(memberID, now) && !slices.ContainsFunc(g.states,
+			func(state *shardState) bool { return state.Holder == memberID && g.isOverdue(state, now) }):
 			return nil, apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
 		case slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID }):
 			matches = append(matches, g)

@@ -194,7 +194,8 @@ func (g *group) countMembers(now time.Time) (memberCount uint32) {
 // takeChange returns the unsaved shards or, with includesAll, every shard.
 func (g *group) takeChange(includesAll bool, now time.Time) *peerpb.GroupChange {
 	record := &peerpb.GroupRecord{
-		Name: g.id.Name, Instance: g.id.Instance, Credential: g.credential, Mode: g.mode, ContactUnixMs: g.contactAt.UnixMilli(), MemberCount: g.countMembers(now),
+		Name: g.id.Name, Instance: g.id.Instance, Credential: g.credential, Mode: g.mode, ContactUnixMs: g.contactAt.UnixMilli(),
+		MemberCount: g.countMembers(now),
 	}
 	for _, state := range g.states {
 		if includesAll || state.isUnsaved {

@@ -103,7 +103,8 @@ func TestUnconfirmedShardLagsUnlessConfirmationIsOptional(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, generation := newHarness(t, 1), uint64(0)
-			heartbeat := &rootdiffv1.GroupHeartbeat{Member: "a", Shards: []uint32{0}, IsConfirmationOptional: test.isOptional, StoresCursors: test.storesCursors, ProcessId: 1}
+			heartbeat := &rootdiffv1.GroupHeartbeat{Member: "a", Shards: []uint32{0}, IsConfirmationOptional: test.isOptional,
+				StoresCursors: test.storesCursors, ProcessId: 1}
 			if test.confirmsOnce {
 				heartbeat.Cursors = []string{buildCursor(0, 1)}
 			}

@@ -35,8 +35,9 @@ func TestMigrationRewindsToTheOldestRetainedUnsettledLease(t *testing.T) {
 				state.Holds = &peerpb.HoldSet{Records: []*peerpb.HoldRecord{{Name: groupName, LimitMs: uint64((72 * time.Hour).Milliseconds())}}}
 			}
 			old := &peerpb.ConsumerRecord{
-				Report:   &rootdiffv1.ConsumerReport{Name: groupName, Instance: wire.GroupInstancePrefix, Shards: []uint32{0}},
-				Progress: []*peerpb.GroupProgress{{Cursor: replacePrefixes(buildCursor(0, 100), [][]byte{[]byte("parcels/")}), Holder: "killed", LeaseId: 7, FormerLeases: test.leases}},
+				Report: &rootdiffv1.ConsumerReport{Name: groupName, Instance: wire.GroupInstancePrefix, Shards: []uint32{0}},
+				Progress: []*peerpb.GroupProgress{{Cursor: replacePrefixes(buildCursor(0, 100), [][]byte{[]byte("parcels/")}), Holder: "killed", LeaseId: 7,
+					FormerLeases: test.leases}},
 			}
 			h := newHarness(t, 1)
 			h.table = NewTable(Migrate([]*peerpb.ConsumerRecord{old, {Report: &rootdiffv1.ConsumerReport{Name: "search"}}}, state, now))

@@ -70,7 +70,8 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		return nil, err
 	}
 	for _, lease := range heartbeat.Leases {
-		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition, IsEnded: lease.IsEnded})
+		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition,
+			IsEnded: lease.IsEnded})
 	}
 	for _, cursor := range heartbeat.Cursors {
 		validate := validateCursor
@@ -128,11 +129,13 @@ func validateCursor(cursor string, prefixes [][]byte, topology *rootdiffv1.Topol
 	case err != nil:
 		return 0, err
 	case info.ClusterID != client.ClusterID(topology.ClusterId):
-		return 0, apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard, topology.ClusterId, info.ClusterID)
+		return 0, apierror.New(apierror.Resnapshot, "shard %d: cursor belongs to another cluster: expected cluster %x, actual %s", info.Shard,
+			topology.ClusterId, info.ClusterID)
 	case info.ArePrefixesHashed && !info.CoversFilter(prefixes):
 		return 0, apierror.New(apierror.InvalidArgument, "shard %d: the cursor's prefixes do not cover the group's prefixes %q", info.Shard, prefixes)
 	case !info.ArePrefixesHashed && !info.CoversFilter(prefixes):
-		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard, info.Prefixes, prefixes)
+		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %q, which do not cover the group's prefixes %q", info.Shard,
+			info.Prefixes, prefixes)
 	case len(info.LastKey) > 0 && !keyspace.MatchesKey(prefixes, info.LastKey):
 		// Stored cursors reach members that may read only the group's prefixes.
 		return 0, apierror.New(apierror.InvalidArgument, "shard %d: cursor is from the middle of a wider diff, and holds a key outside the group's prefixes %q", info.Shard, prefixes)

@@ -18,7 +18,8 @@ func TestCursorWithKeyOutsideThePrefixesIsNotStored(t *testing.T) {
 	const cursor = "r1-AwAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACGIvc2VjcmV0IfoxrQ"
 	topology := &rootdiffv1.Topology{ClusterId: make([]byte, 16), ShardCount: 1}
 	for prefix, expectedCount := range map[string]int{"a/": 0, "b/": 1} {
-		valid, err := ValidateHeartbeat(&rootdiffv1.GroupHeartbeat{Group: "g", Member: "m", Prefixes: [][]byte{[]byte(prefix)}, Cursors: []string{cursor}}, topology)
+		valid, err := ValidateHeartbeat(&rootdiffv1.GroupHeartbeat{Group: "g", Member: "m", Prefixes: [][]byte{[]byte(prefix)}, Cursors: []string{cursor}},
+			topology)
 		require.NoError(t, err)
 		require.Len(t, valid.Cursors, expectedCount, "prefix %q", prefix)
 	}

@@ -56,11 +56,3 @@ func (t timeline) findSupersededTime(shard uint32, generation uint64) (supersede
 	previous := t[max(index-1, 0)]
 	return previous.takenAt, index > 0 && (previous.generations[shard] > 0 || generation == 0)
 }
-
-// getLatestGeneration returns 0 if the generation of shard is unknown.
-func (t timeline) getLatestGeneration(shard uint32) uint64 {
-	if len(t) == 0 {
-		return 0
-	}
-	return t[len(t)-1].generations[shard]
-}

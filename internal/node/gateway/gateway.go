@@ -7,6 +7,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -41,6 +42,10 @@ type Gateway struct {
 	getTopology func() *rootdiffv1.Topology
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
+	// memberCount is the number of streams that are in a group. They end with memberLifetime.
+	memberCount    atomic.Int64
+	memberLifetime context.Context
+	endMembers     context.CancelCauseFunc
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
 	pendingWriteBytes atomic.Int64
 	// pendingDecodedBytes adds the memory of their decoded operations.
@@ -49,8 +54,10 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
-	return &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
+	g := &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
 		getTopology: config.GetTopology}
+	g.memberLifetime, g.endMembers = context.WithCancelCause(context.Background())
+	return g
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

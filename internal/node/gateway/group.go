@@ -52,12 +52,23 @@ func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRe
 		hasGainedShard := !isFirst && slices.ContainsFunc(shards, func(shard uint32) bool { return !slices.Contains(previousShards, shard) })
 		previousShards, isFirst = shards, false
 		if hasGainedShard && !options.StoreCursors {
-			endStream(apierror.New(apierror.Unavailable, "member %q was assigned further shards; open the stream again at once, with the stored cursors", request.Member))
+			endStream(apierror.New(apierror.Unavailable, "member %q was assigned further shards; open the stream again at once, with the stored cursors",
+				request.Member))
 		} else if err := sendAssignment(&rootdiffv1.Assignment{Shards: shards, Member: options.GroupMember}); err != nil {
 			endStream(err)
 		}
 	}
 	return nil
+}
+
+// EndGroupStreams ends the streams of group members, now and later, and waits briefly for them to leave. A stopping node calls it while
+// it can still reach the coordinator, since an exclusive lease does not expire.
+func (g *Gateway) EndGroupStreams() {
+	g.endMembers(apierror.New(apierror.Unavailable, "this node is stopping"))
+	ctx, cancel := context.WithTimeout(context.Background(), wire.GroupHeartbeatTimeout)
+	defer cancel()
+	for g.memberCount.Load() > 0 && wait.Sleep(ctx, wire.GroupHeartbeatTimeout/100) {
+	}
 }
 
 // endWhenUnreachable ends the stream of a member whose machine is lost or cut off, until ctx ends. The stream's heartbeats

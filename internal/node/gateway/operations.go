@@ -7,6 +7,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
@@ -268,8 +269,10 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 		}
 		if request.Group != "" || request.Member != "" || request.KeepAlive || request.StoreCursors || request.FencedSink {
 			var cancel context.CancelCauseFunc
-			ctx, cancel = context.WithCancelCause(ctx)
+			ctx, cancel = wait.BindContext(ctx, g.memberLifetime, func() error { return context.Cause(g.memberLifetime) })
 			defer cancel(nil)
+			g.memberCount.Add(1)
+			defer g.memberCount.Add(-1)
 			connection := sink.account.FindConnection()
 			go endWhenUnreachable(ctx, connection, cancel)
 			options.OnError = func(err error) {

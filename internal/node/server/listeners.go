@@ -33,11 +33,12 @@ import (
 // listeners runs the gRPC and HTTP servers. They start before the node has joined a cluster, so that
 // it can be initialized and probed.
 type listeners struct {
-	grpc   *grpc.Server
-	http   *http.Server
-	health *health.Server
-	client *client.Client
-	reads  readPool
+	grpc    *grpc.Server
+	http    *http.Server
+	health  *health.Server
+	client  *client.Client
+	reads   readPool
+	gateway *gateway.Gateway
 	// These services need the node's identity. gRPC requires them registered before it serves, so they
 	// are filled in later and refused until then.
 	transport struct{ peerpb.TransportServer }
@@ -77,6 +78,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	n.budget = admission.NewBudget(admission.BudgetConfig{LimitBytes: n.config.getClientBudgetBytes(), FindConnection: findConnection, Logger: n.logger})
 	httpListener = n.budget.ChargeHeaders(httpListener)
 	publicAPI := gateway.New(gateway.Config{Client: l.client, GetTopology: n.agent.GetTopology, Budget: n.budget, Scheduler: n.scheduler, Admission: &n.admission, Logger: n.logger})
+	l.gateway = publicAPI
 	authenticator := &auth.Authenticator{
 		IsRequired: n.certificates != nil, LookupToken: n.agent.LookupToken, HasCurrentTokens: n.agent.HasCurrentTokens, CheckTokenState: n.checkTokenState,
 		CheckHeaders: n.newHandshakeHandle(),

@@ -137,6 +137,7 @@ func runNode(parent context.Context, config Config) (err error) {
 		return context.Cause(ctx)
 	case hasEnded(n.gates.started):
 		n.isStopping.Store(true)
+		n.listeners.gateway.EndGroupStreams()
 		n.handOverLeaderships(context.WithoutCancel(ctx))
 		n.listeners.drain()
 	}

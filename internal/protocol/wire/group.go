@@ -61,7 +61,8 @@ const MaxConsumerNameBytes = 128
 // ValidateConsumerName checks the name of a consumer, a group or a member, which may be empty. subject says which it is.
 func ValidateConsumerName(subject, name string) error {
 	if len(name) > MaxConsumerNameBytes || !utf8.ValidString(name) {
-		return apierror.New(apierror.InvalidArgument, "%s %.40q has %d bytes, expected UTF-8 of at most %d bytes", subject, name, len(name), MaxConsumerNameBytes)
+		return apierror.New(apierror.InvalidArgument, "%s %.40q has %d bytes, expected UTF-8 of at most %d bytes", subject, name, len(name),
+			MaxConsumerNameBytes)
 	}
 	return nil
 }

@@ -84,7 +84,8 @@ func (t *LeaseTable) AddToHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, isDefe
 func (t *LeaseTable) AdoptLeases(heartbeat *rootdiffv1.GroupHeartbeat, answers []*rootdiffv1.ShardLease) (shards []uint32, needsRestart bool) {
 	granted := make(map[uint32]*Lease, len(answers))
 	for _, answer := range answers {
-		stored := Receipt{Shard: answer.Shard, LeaseID: answer.Id, BatchNumber: answer.BatchNumber, StartsSnapshot: answer.StartsSnapshot, Cursor: answer.GetCursor()}
+		stored := Receipt{Shard: answer.Shard, LeaseID: answer.Id, BatchNumber: answer.BatchNumber, StartsSnapshot: answer.StartsSnapshot,
+			Cursor: answer.GetCursor()}
 		isAnswered := func(lease *Lease) bool {
 			return lease != nil && lease.Position.Shard == answer.Shard && lease.Position.LeaseID == answer.Id
 		}

@@ -44,7 +44,8 @@ func (r *run) runStoredCursorGroups(ctx context.Context) {
 	for _, isFenced := range []bool{true, false} {
 		g := &sharingGroup{run: r, copied: &SharedCopy{IsFenced: isFenced}}
 		for range r.shards {
-			g.copied.Contents, g.copied.shards = append(g.copied.Contents, map[string]Hash{}), append(g.copied.shards, copiedShard{versions: map[string]uint64{}})
+			g.copied.Contents, g.copied.shards = append(g.copied.Contents, map[string]Hash{}),
+				append(g.copied.shards, copiedShard{versions: map[string]uint64{}})
 		}
 		r.record(func(h *History) { h.SharedCopies = append(h.SharedCopies, g.copied) })
 		groups.Go(func() {
