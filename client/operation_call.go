@@ -65,7 +65,8 @@ func (c *cluster) indexRootsByShard(cursors []Cursor) ([]*rootdiffv1.Root, error
 func (c *cluster) splitRevertTarget(target *RevertTarget) ([]*rootdiffv1.RevertTarget, error) {
 	isRange := target.Operation == OperationID{}
 	if len(target.From) == 0 || isRange && len(target.To) == 0 {
-		return nil, apierror.New(apierror.InvalidArgument, "RevertTarget has %d cursors in From, %d in To, and the operation %s: expected From, and To or an operation",
+		return nil, apierror.New(apierror.InvalidArgument,
+			"RevertTarget has %d cursors in From, %d in To, and the operation %s: expected From, and To or an operation",
 			len(target.From), len(target.To), target.Operation)
 	}
 	from, err := c.indexRootsByShard(target.From)
@@ -79,7 +80,8 @@ func (c *cluster) splitRevertTarget(target *RevertTarget) ([]*rootdiffv1.RevertT
 	targets := make([]*rootdiffv1.RevertTarget, c.shardCount)
 	for shard := range targets {
 		if len(target.To) > 0 && (from[shard] == nil) != (to[shard] == nil) {
-			return nil, apierror.New(apierror.InvalidArgument, "shard %d is only among the earlier or only among the later roots, expected the same shards in both", shard)
+			return nil, apierror.New(apierror.InvalidArgument,
+				"shard %d is only among the earlier or only among the later roots, expected the same shards in both", shard)
 		}
 		targets[shard] = &rootdiffv1.RevertTarget{From: from[shard], To: to[shard]}
 		if !isRange && from[shard] != nil {
@@ -114,7 +116,8 @@ type operationMethod func(rootdiffv1.OperationsClient, context.Context, *rootdif
 
 // callOperations repeats request until the shard's leader has answered it, and keeps its FenceIndex and MayBeApplied current.
 // Only a request that changesKeys can fail with ErrOutcomeUnknown.
-func (c *cluster) callOperations(parent context.Context, method operationMethod, request *rootdiffv1.OperationRequest, changesKeys bool) (*rootdiffv1.OperationResponse, error) {
+func (c *cluster) callOperations(parent context.Context, method operationMethod, request *rootdiffv1.OperationRequest,
+	changesKeys bool) (*rootdiffv1.OperationResponse, error) {
 	timed, cancelTimeout := c.client.withTimeout(parent)
 	defer cancelTimeout()
 	ctx, cancel := c.bindContext(timed)

@@ -244,7 +244,8 @@ func (w *bulkWorkload) runRound() {
 			maxCount++
 		}
 	}
-	require.True(w, changedCount < 0 || minCount <= changedCount && changedCount <= maxCount, "expected %d to %d changed keys, actual %d", minCount, maxCount, changedCount)
+	require.True(w, changedCount < 0 || minCount <= changedCount && changedCount <= maxCount,
+		"expected %d to %d changed keys, actual %d", minCount, maxCount, changedCount)
 	if command.options.Reverts != nil {
 		w.revertedCount += int(minCount)
 	}

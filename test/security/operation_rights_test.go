@@ -21,10 +21,12 @@ func listOperationCases() []grpcCase {
 	}
 	for _, s := range scopes {
 		filter := [][]byte{[]byte(allowedPrefix), []byte(s.prefix)}
-		records := wire.AppendChange(wire.AppendChange(nil, wire.Change{Kind: wire.ChangeUpdate, Key: []byte("parcel/2")}), wire.Change{Kind: wire.ChangeAdd, Key: []byte(s.key)})
+		records := wire.AppendChange(nil, wire.Change{Kind: wire.ChangeUpdate, Key: []byte("parcel/2")})
+		records = wire.AppendChange(records, wire.Change{Kind: wire.ChangeAdd, Key: []byte(s.key)})
 		cases = append(cases, []grpcCase{
 			{v1.Operations_WriteStep_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1, Sequence: 1, Records: records}, s.writers},
-			{v1.Operations_DeletePrefixStep_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1, Sequence: 1, Start: emptyRoot, Prefixes: filter}, s.checkers},
+			{v1.Operations_DeletePrefixStep_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1, Sequence: 1, Start: emptyRoot, Prefixes: filter},
+				s.checkers},
 			{v1.Operations_DeletePrefixStep_FullMethodName, &v1.OperationRequest{DryRun: true, Start: emptyRoot, Prefixes: filter}, s.readers},
 			{v1.Operations_RevertStep_FullMethodName, &v1.OperationRequest{OperationId: undoID, RunId: 1, Sequence: 1, Reverts: target, Prefixes: filter}, s.checkers},
 			{v1.Operations_RevertStep_FullMethodName, &v1.OperationRequest{DryRun: true, Reverts: target, Prefixes: filter}, s.readers},

@@ -108,7 +108,8 @@ func (c *operationCall) parseMessage() error {
 func (c *operationCall) parseRun(isStep bool) error {
 	message := c.message
 	if c.ID == (operation.ID{}) || message.RunId == 0 || isStep != (message.Sequence > 0) || message.DryRun {
-		return apierror.New(apierror.InvalidArgument, "operation_id is %s, run_id %d, sequence %d and dry_run %t: expected both IDs, a sequence only for a step, and no dry run",
+		return apierror.New(apierror.InvalidArgument,
+			"operation_id is %s, run_id %d, sequence %d and dry_run %t: expected both IDs, a sequence only for a step, and no dry run",
 			c.ID, message.RunId, message.Sequence, message.DryRun)
 	}
 	c.RunID, c.Sequence, c.FenceIndex = message.RunId, message.Sequence, message.FenceIndex

@@ -167,7 +167,8 @@ func (m *operationModel) applyBegin(begun *modelRun, index uint64) {
 }
 
 // selectStates returns the new states of the keys that a selection up to lastKey must change.
-func (m *operationModel) selectStates(selector *modelOperation, request *OperationRequest, lastKey []byte, author undomodel.Author) map[string]*undomodel.State {
+func (m *operationModel) selectStates(selector *modelOperation, request *OperationRequest, lastKey []byte,
+	author undomodel.Author) map[string]*undomodel.State {
 	selected := map[string]*undomodel.State{}
 	for key, state := range m.states {
 		if selector.isImport || key <= string(request.AfterKey) || len(lastKey) > 0 && key > string(lastKey) ||
@@ -257,7 +258,8 @@ func (m *operationModel) advanceRun(run *modelRun) {
 		request.Sequence, request.FenceIndex, request.AfterKey, request.MayBeApplied = request.Sequence+1, outcome.FenceIndex, outcome.LastKey, false
 		request.Records, request.RecordCount = nil, 0
 		for kind := wire.ChangeUpdate - wire.ChangeKind(m.random.IntN(4)/3); run.isImport && request.RecordCount < request.MaxKeys; request.RecordCount++ {
-			request.Records = wire.AppendChange(request.Records, wire.Change{Kind: kind, Key: []byte(modelKeys[m.random.IntN(len(modelKeys))]), Value: []byte(m.drawValue())})
+			key := modelKeys[m.random.IntN(len(modelKeys))]
+			request.Records = wire.AppendChange(request.Records, wire.Change{Kind: kind, Key: []byte(key), Value: []byte(m.drawValue())})
 		}
 		run.requests[request.Sequence] = *request
 	}
@@ -329,7 +331,8 @@ func TestOperationsEqualModel(t *testing.T) {
 	for seed := range *operationSeedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
-				m := &operationModel{replicatedShard: newReplicatedShard(t, 3), random: rand.New(rand.NewPCG(seed, 0)), states: map[string]*undomodel.State{}, counts: counts}
+				m := &operationModel{replicatedShard: newReplicatedShard(t, 3), random: rand.New(rand.NewPCG(seed, 0)),
+					states: map[string]*undomodel.State{}, counts: counts}
 				for _, key := range modelKeys {
 					m.states[key] = undomodel.NewState()
 				}

@@ -129,7 +129,8 @@ func (r *Replica) proposePage(request *OperationRequest, page *selectedPage) (_ 
 		r.proposer.endBarrier(barrier.operation, nil)
 		return operation.Outcome{}, time.Since(barrier.operation.proposedAt), err
 	}
-	command := operation.Command{Header: request.Header, IsSelected: true, ExpectedPosition: page.root.Position, SkippedCount: page.skippedCount, LastKey: page.lastKey}
+	command := operation.Command{Header: request.Header, IsSelected: true, ExpectedPosition: page.root.Position,
+		SkippedCount: page.skippedCount, LastKey: page.lastKey}
 	for _, change := range page.changes {
 		command.Changes = wire.AppendChange(command.Changes, change)
 	}

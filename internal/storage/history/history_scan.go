@@ -94,7 +94,8 @@ func (s *Store) ScanHistories(request ScanRequest, visit func(*Scan)) (page Scan
 // locateUnexpiredRoot ignores the holds.
 func (r *reader) locateUnexpiredRoot(position wire.Position) (locatedRoot, error) {
 	located, found, err := r.findPosition(position)
-	if err == nil && (!found || located.root.Position != position || isStep(located.root) || !located.isCurrent && located.supersededMs < r.store.horizonMs.Load()) {
+	isExpired := !located.isCurrent && located.supersededMs < r.store.horizonMs.Load()
+	if err == nil && (!found || located.root.Position != position || isStep(located.root) || isExpired) {
 		err = fmt.Errorf("%w: position %s is unknown or past the retention period", ErrRootNotRetained, position)
 	}
 	return located, err

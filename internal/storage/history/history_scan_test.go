@@ -88,7 +88,8 @@ func (h *harness) checkScan(fromIndex, toIndex int, diff DiffRequest) {
 		if !diff.KeysOnly {
 			expected.change.value = value
 		}
-		if scanned := actual[key]; scanned.change != expected.change || scanned.isEqualToLast != expected.isEqualToLast || !slices.Equal(scanned.generations, expected.generations) {
+		scanned := actual[key]
+		if scanned.change != expected.change || scanned.isEqualToLast != expected.isEqualToLast || !slices.Equal(scanned.generations, expected.generations) {
 			require.Equal(h.t, expected, scanned, "from root %d to root %d", fromIndex, toIndex)
 		}
 	}
