@@ -70,6 +70,7 @@ var faultKinds = []faultKind{
 	{name: "overlap", inject: (*injection).overlapNetworkFault, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_repair", inject: (*injection).cutPowerDuringRepair, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_move", inject: (*injection).cutPowerDuringMove, needsHooks: true, needsWrites: true, needsSettling: true},
+	{name: "power_loss_after_kill", inject: (*injection).cutPowerAfterKill, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "zone_loss_in_move", inject: (*injection).loseZoneDuringMove, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "repair_on_low_disks", inject: (*injection).damageFilesOnLowDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 }

@@ -70,6 +70,18 @@ func (f *injection) cutPowerDuringRepair() error {
 	return f.cutPowerTwice()
 }
 
+// cutPowerAfterKill lets all nodes start from what their killed processes left unsynced, and then drops that unless they have synced it.
+func (f *injection) cutPowerAfterKill() error {
+	for _, index := range f.listMembers() {
+		f.Kill(index)
+	}
+	if err := errors.Join(f.startNodes(f.listMembers()...), f.awaitPath(f.ctx, "/livez")); err != nil {
+		return err
+	}
+	f.sleepBetween(0, time.Second)
+	return f.cutPower(f.listMembers())
+}
+
 func (f *injection) cutPowerDuringMove() error { return f.drainNodeDuring(f.cutPowerTwice) }
 
 // loseZoneDuringMove cuts the power or the network of all nodes of a zone while a node drains, for long enough that a short
