@@ -174,6 +174,10 @@ func validateLinearizability(m *model, verdict *Verdict) {
 		verdict.CheckedCount += len(operations)
 		totalReadCount += readCount
 		workers.Go(func() {
+			if read, found := findStaleRead(operations); found {
+				violations[shard] = fmt.Sprintf("no linearization includes %+v, whose value was overwritten before its call", read)
+				return
+			}
 			switch checkOperations(operations, timeout) {
 			case porcupine.Illegal:
 				violations[shard] = "no linearization includes " + describeIllegalHistory(operations, timeout)
