@@ -32,6 +32,8 @@ var nodeLayers = [][]string{
 	{"internal/replication/historysync", "internal/replication/multiraft", "internal/replication/operation"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
 	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership", "internal/replication/multiraft/observer"},
+	{"internal/replication/multiraft/election"},
+	{"internal/replication/multiraft/timing"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
 	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
@@ -84,6 +86,10 @@ func TestRaftDependsOnNoPolicyOfTheNode(t *testing.T) {
 	for _, dependency := range listDependencies(t, "internal/replication/multiraft") {
 		assert.NotContains(t, dependency, "./internal/node/")
 	}
+}
+
+func TestElectionsHaveNoIO(t *testing.T) {
+	assertOnlyImports(t, "internal/replication/multiraft/election", []string{"internal/base/invariants", "internal/replication/multiraft/timing"})
 }
 
 func TestMembershipHasNoIO(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
@@ -79,7 +80,7 @@ func (w *worker) bootstrapGroup(id GroupID, nodes []NodeID, isUnproven bool, onO
 		record.recoveryRecord.MarkUnproven(w.random)
 	}
 	r := w.addReplica(slot, record)
-	r.isBootstrapping = true
+	r.stepElection(election.Bootstrap{})
 	r.saveRecord()
 	r.runWhenDurable(func() { r.openMachine(onOpened) })
 }

@@ -239,13 +239,14 @@ func TestLeaderThatLosesEntriesYieldsAlthoughItsHeartbeatsAreIntermittent(t *tes
 func TestYieldRepeatsALostRequest(t *testing.T) {
 	s, requestCount := newThreeReplicaSimulator(t, 3), 0
 	s.dropMessage = func(m message) bool {
-		if isRaftMessage(m, pb.MsgTimeoutNow) {
+		if m.body.getKind() == kindCampaignRequest {
 			requestCount++
 			return requestCount <= 3
 		}
 		return isRaftMessage(m, pb.MsgApp) && m.from.GetNodeID() == 1
 	}
 	require.Less(t, s.write(0, 1), 4*time.Second)
+	require.Greater(t, requestCount, 3)
 }
 
 // Nodes 1 and 2 get entries only from each other. Both become unhealthy, and are the working majority of group 0.

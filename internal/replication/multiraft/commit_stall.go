@@ -4,7 +4,8 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 )
 
 // Entries and heartbeats use different connections, so a leader can keep its followers while none of its entries reaches
@@ -12,12 +13,12 @@ import (
 // campaign as it is, which the other followers can make win.
 const (
 	// commitStallTicks is how long a leader may commit nothing beside a quorum of followers that could store entries.
-	commitStallTicks = 2 * ticksPerSecond
+	commitStallTicks = timing.ProgressTicks
 	// slowCommitTicks replaces it while the network is delivering the entries. A successor would probably be no faster.
-	slowCommitTicks = 10 * ticksPerSecond
+	slowCommitTicks = timing.SlowCommitTicks
 	// commitStallMemoryTicks is how long it then reports a stall, and so gets no leadership that another can have. It
 	// exceeds the transport's longest timeout, so on a network that is slow for all, the last leader's entry arrives.
-	commitStallMemoryTicks = 60 * ticksPerSecond
+	commitStallMemoryTicks = timing.CommitFailureMemoryTicks
 )
 
 // commitProgress holds the commit index that a leader had at tick, and for how many ticks it had it beside a possible successor.
@@ -46,26 +47,14 @@ func (r *replica) yieldIfCommitsStall() bool {
 		return false
 	}
 	// The request is repeated with each heartbeat, since it can be lost with them.
-	if tick >= r.earliestCampaignTick {
+	if tick >= r.commitStalledUntilTick-commitStallMemoryTicks+commitStallTicks {
 		r.logger.Warn("entries reach no quorum although heartbeats do; handing the leadership over",
 			"stall", time.Duration(stallTickCount)*tickInterval, "successor", successor.id.GetNodeID())
 	}
-	r.commitStalledUntilTick, r.earliestCampaignTick = tick+commitStallMemoryTicks, tick+commitStallTicks
-	r.sendRaftMessage(&pb.Message{
-		Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.id)), To: new(uint64(successor.id)), Term: new(l.term), Index: new(r.lastEntry.index),
-	})
+	r.commitStalledUntilTick = tick + commitStallMemoryTicks
+	r.stepElection(election.ForcedTransfer{IsSender: true})
+	r.send(successor.id, campaignRequest{l.term})
 	return true
-}
-
-// campaignAfterYield steps the request of yieldIfCommitsStall, which differs from Raft's own by its Index. The leader's longer
-// log denies its vote, so the election may need the slowest voter. It lasts until the leader campaigns again, since a retry would discard that vote.
-func (r *replica) campaignAfterYield(request *pb.Message) {
-	previousTerm := r.term
-	r.step(request)
-	r.handleReady()
-	if r.node != nil && r.leader == 0 && r.term != previousTerm {
-		r.setElectionTimer(commitStallTicks)
-	}
 }
 
 // isNextEntryInTransit reports whether the network is delivering bytes to a voter that lacks the first uncommitted entry.

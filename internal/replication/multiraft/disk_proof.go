@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
@@ -17,7 +18,7 @@ import (
 // skips a voter, which then lacks the recovery number that would defeat a leftover marker.
 
 // diskProofWarningTicks is the interval between warnings about a recovery that waits. The first follows the start by
-// bootstrapTimeoutTicks.
+// timing.BootstrapTimeoutTicks.
 const diskProofWarningTicks = int64(time.Minute / tickInterval)
 
 // recoveryWait is the published part of a recovery that is polling.
@@ -98,7 +99,7 @@ func (h *Host) tickDiskProof(tickCount int64) {
 	if tickCount%ticksPerSecond == 0 {
 		h.forgetDefeatedMarkers()
 	}
-	if tickCount%diskProofWarningTicks == bootstrapTimeoutTicks {
+	if tickCount%diskProofWarningTicks == timing.BootstrapTimeoutTicks {
 		if problem := h.DescribeDiskProofProblem(); problem != "" {
 			h.config.Logger.Warn(problem)
 		}

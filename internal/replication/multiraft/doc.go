@@ -14,7 +14,7 @@
 //
 // Time, randomness and goroutines come from a scheduler, so the same code runs in
 // a deterministic simulation. For that reason Raft is never ticked on a follower:
-// election.go owns the election timer.
+// package election owns the election timer.
 //
 // # Duties toward Raft
 //

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
@@ -76,28 +77,31 @@ func (r *replica) updateConfirmation() {
 }
 
 func (r *replica) tickFollower() {
-	r.silentTicks++
-	switch {
-	case r.silentTicks >= unclaimedTimeoutTicks && !r.configuration.IsMember(r.id):
+	r.stepElection(election.Tick{})
+	switch silentTicks := r.election.GetSilentTicks(); {
+	case silentTicks >= unclaimedTimeoutTicks && !r.configuration.IsMember(r.id):
 		// Promotion requires a durable configuration that has the replica, so this one is no voter.
 		r.remove(false)
 		return
 	case !r.recovery.IsProven():
-		r.stepRecovery(recovery.Tick{SilentTicks: r.silentTicks})
-	case r.silentTicks >= successorTimeoutTicks && r.canDropSuccessor():
+		r.stepRecovery(recovery.Tick{SilentTicks: silentTicks})
+	case silentTicks >= successorTimeoutTicks && r.canDropSuccessor():
 		r.dropSuccessor()
 		return
-	case r.silentTicks%leaderlessPollTicks == 0:
+	case silentTicks%leaderlessPollTicks == 0:
 		r.sendPolls(r.listPossibleMembers())
 	}
-	r.tickElection()
+	// An election cannot finish before this replica's vote is durable.
+	if r.node != nil && (r.leader != 0 || r.lastWrite == nil) {
+		r.stepElection(election.TimerTick{})
+	}
 }
 
 func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	w := r.worker
 	if !r.recovery.CanJoinRaft() {
 		// The sender may be unknown to an old configuration.
-		r.silentTicks = 0
+		r.stepElection(election.LeaderMessage{})
 		r.sendPolls([]ReplicaID{from})
 		return
 	}

@@ -9,15 +9,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 )
 
 const (
-	heartbeatIntervalTicks = 2
+	heartbeatIntervalTicks = timing.HeartbeatTicks
 	heartbeatInterval      = heartbeatIntervalTicks * tickInterval
 	// checkQuorumHeartbeats is the period within which a leader must hear a quorum.
 	checkQuorumHeartbeats = 10
 	// liveTimeoutTicks is the silence after which a leader treats a peer as down.
-	liveTimeoutTicks = ticksPerSecond / 2
+	liveTimeoutTicks = timing.LeaseTicks
 )
 
 // leadership is a replica's state for one term as the leader.

@@ -18,16 +18,17 @@ type messageKind uint8
 
 // The numbers 3, 5, 6, 9, 10, 11, 20 and 21 are reserved.
 const (
-	kindRaft           messageKind = 1
-	kindHeartbeat      messageKind = 2
-	kindAbsent         messageKind = 4
-	kindCreate         messageKind = 7
-	kindCreateReply    messageKind = 8
-	kindPoll           messageKind = 12
-	kindHeartbeatReply messageKind = 13
-	kindRecoveryNotice messageKind = 14
-	kindPollReply      messageKind = 15
-	kindHealth         messageKind = 22
+	kindRaft            messageKind = 1
+	kindHeartbeat       messageKind = 2
+	kindAbsent          messageKind = 4
+	kindCreate          messageKind = 7
+	kindCreateReply     messageKind = 8
+	kindPoll            messageKind = 12
+	kindHeartbeatReply  messageKind = 13
+	kindRecoveryNotice  messageKind = 14
+	kindPollReply       messageKind = 15
+	kindHealth          messageKind = 22
+	kindCampaignRequest messageKind = 23
 )
 
 // message is one peer message about one group.
@@ -110,6 +111,9 @@ type heartbeatReply struct {
 // That is final, because a replica ID is never created twice.
 type absent struct{}
 
+// campaignRequest is Raft's MsgTimeoutNow for a voter that may lack the leader's last entries.
+type campaignRequest struct{ term uint64 }
+
 // poll asks a node what it knows about a group. The nonce is 0 unless the poll is part of a recovery.
 type poll struct{ nonce uint64 }
 
@@ -138,6 +142,7 @@ type createReply struct{ configurationIndex uint64 }
 func (raftMessage) getKind() messageKind     { return kindRaft }
 func (*heartbeat) getKind() messageKind      { return kindHeartbeat }
 func (*heartbeatReply) getKind() messageKind { return kindHeartbeatReply }
+func (campaignRequest) getKind() messageKind { return kindCampaignRequest }
 func (absent) getKind() messageKind          { return kindAbsent }
 func (recoveryNotice) getKind() messageKind  { return kindRecoveryNotice }
 func (*poll) getKind() messageKind           { return kindPoll }
@@ -256,6 +261,8 @@ func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
+func (m campaignRequest) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.term) }
+
 func (m *poll) appendTo(buffer []byte) []byte {
 	return wire.AppendUvarints(buffer, m.nonce)
 }
@@ -326,6 +333,12 @@ func readMessage(d *wire.Decoder) message {
 		m.body = new(readHeartbeatReply(d))
 	case kindAbsent:
 		m.body = absent{}
+	case kindCampaignRequest:
+		request := campaignRequest{d.ReadUvarint()}
+		// Raft takes a message without a term for a local one.
+		if m.body = request; request.term == 0 {
+			d.Fail()
+		}
 	case kindPoll:
 		m.body = &poll{d.ReadUvarint()}
 	case kindRecoveryNotice:

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 )
 
 // handleReady carries out everything that Raft has asked for.
@@ -59,7 +61,9 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 		r.beginLeadership()
 	}
 	r.reportRecoveryNumbers()
-	r.restartElectionTimer(previousTerm, previousLeader)
+	r.stepElection(election.LeaderChange{
+		Leader: uint64(r.leader), IsNewTerm: r.term != previousTerm, HasSteppedDown: previousLeader == r.id && (r.term == previousTerm || r.vote == 0),
+	})
 	r.publishStatus()
 	r.retryReads()
 }

@@ -1,8 +1,12 @@
 package multiraft
 
+import (
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
+)
+
 // stableTicks is how long the preferred leader must be caught up before it takes over, and how
 // long an undesired voter must be silent before it loses its vote to a learner that still lacks history.
-const stableTicks = 2 * ticksPerSecond
+const stableTicks = timing.ProgressTicks
 
 // reconcile takes at most one step from the configuration toward the desired nodes.
 func (r *replica) reconcile() {

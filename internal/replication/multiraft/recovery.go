@@ -8,6 +8,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
@@ -90,7 +91,7 @@ func (r *replica) handlePoll(from ReplicaID, m *poll) {
 		if p := r.findPeer(from); p != nil {
 			p.recoveryPollTick = r.worker.tickCount
 		}
-		r.mayBeOnlyElectable = true
+		r.stepElection(election.ShorterLog{})
 		reply.recoveryNumbers = append(slices.Clip(r.recoveryRecord.PeerNumbers), recovery.Notice[ReplicaID]{ID: r.id, Number: r.recoveryRecord.Number})
 	}
 	reply.term, reply.lastEntry, reply.configuration, reply.pendingConfigurations = r.term, r.lastEntry, r.configuration, slices.Clone(r.pendingConfigurations)

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -65,7 +66,7 @@ type replica struct {
 
 	applyState
 	deferredApply deferredApply
-	electionState
+	election      *election.Machine
 	followerState
 	readState
 	recovery *recovery.Machine[ReplicaID]
@@ -75,7 +76,7 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	r := &replica{
 		worker: w, slot: slot, replicaRecord: record, log: w.host.config.Log.GetGroup(slot.id),
 		logger:   w.host.config.Logger.With("group", slot.id, "replica", uint64(record.id)),
-		recovery: recovery.NewMachine(record.id, record.recoveryRecord, w.random),
+		recovery: recovery.NewMachine(record.id, record.recoveryRecord, w.random), election: election.NewMachine(w.random),
 	}
 	r.group = &Group{id: slot.id, worker: w, replica: r}
 	r.group.configuration.Store(record.configuration)
@@ -113,7 +114,7 @@ func (r *replica) startNodeIfPossible() {
 	r.markDirty()
 	r.applyCommittedConfigurations()
 	r.finishRecoveryIfCaughtUp()
-	r.startElectionTimer()
+	r.stepElection(election.Start{IsSoleVoter: r.configuration.IsSoleVoter(r.id), IsFirstVoter: r.configuration.Voters[0] == r.id})
 }
 
 // stopNode leaves Raft. For peers it is the same as a crash.
@@ -177,6 +178,11 @@ func (r *replica) handleMessage(m message) {
 		r.handleHeartbeat(m.from, body)
 	case *heartbeatReply:
 		r.handleHeartbeatReply(m.from, body)
+	case campaignRequest:
+		if r.node != nil && r.recovery.IsProven() {
+			request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(m.from)), To: new(uint64(r.id)), Term: &body.term}
+			r.stepTermChange(request, election.ForcedTransfer{})
+		}
 	case absent:
 		if p := r.findPeer(m.from); p != nil {
 			p.isAbsent = true
@@ -202,17 +208,17 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 			r.handleLostEntries(m.GetCommit())
 			return
 		}
-		r.silentTicks, r.electionTicks = 0, 0
+		r.stepElection(election.LeaderMessage{})
 	case pb.MsgPreVote, pb.MsgVote:
 		if !r.prepareVote(from, m) {
 			return
 		}
 	case pb.MsgPreVoteResp:
-		if r.hasConceded && !m.GetReject() {
+		if r.election.GetState() == election.PreVoteAbandoned && !m.GetReject() {
 			return
 		}
 		if m.GetReject() && m.GetTerm() > r.term {
-			r.adoptTermOfRejection(m)
+			r.stepTermChange(m, election.RejectedPreVote{})
 			return
 		}
 	case pb.MsgVoteResp:
@@ -222,10 +228,6 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		return
 	case pb.MsgTimeoutNow:
 		if !r.recovery.IsProven() {
-			return
-		}
-		if m.GetIndex() > r.lastEntry.index {
-			r.campaignAfterYield(m)
 			return
 		}
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:

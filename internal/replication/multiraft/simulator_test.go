@@ -26,7 +26,10 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
-var isLogEnabled = flag.Bool("simulation.log", false, "print the simulated nodes' logs")
+var (
+	isLogEnabled = flag.Bool("simulation.log", false, "print the simulated nodes' logs")
+	randomStream = flag.Uint64("simulation.stream", 1, "the random stream of every seed; each value gives every test another schedule")
+)
 
 type simulatedEvent struct {
 	time     time.Duration
@@ -129,7 +132,7 @@ type simulatedProcess struct {
 
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
 	s := &simulator{
-		t: t, random: rand.New(rand.NewPCG(seed, 1)), maxDelay: time.Millisecond, snapshotDuration: 20 * time.Millisecond,
+		t: t, random: rand.New(rand.NewPCG(seed, *randomStream)), maxDelay: time.Millisecond, snapshotDuration: 20 * time.Millisecond,
 		blockedLinks: map[[2]NodeID]bool{}, linkBusyUntil: map[[3]uint32]time.Duration{},
 	}
 	s.checker = checker{simulator: s, histories: map[GroupID]*groupHistory{}}

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 )
 
 // A stall is a pause of the process, or a write to the log, that lasts stallTicks. The health verdict takes four
 // seconds, so a leader that is stalling yields before it, but only to a peer that has had no stall lately. So
 // nothing moves when all nodes stall at once. On overloaded hosts they stall at different times, so the stall must
 // also exceed the limit that the verdict derives from the peers' delays.
-const stallTicks = ticksPerSecond / 4
+const stallTicks int64 = timing.StallTicks
 
 type stallState struct {
 	// stalledUntilTick is slowDiskMemoryTicks after the last stall.
@@ -73,5 +74,5 @@ func (r *replica) yieldIfStalling() bool {
 func (w *worker) isStalling() bool {
 	writeTicks := w.getOldestWriteTicks()
 	return w.tickCount < w.stutteringUntilTick ||
-		writeTicks >= stallTicks+2*heartbeatIntervalTicks && w.host.config.Health.IsOutlier(observer.LogStage, time.Duration(writeTicks)*tickInterval)
+		writeTicks >= stallTicks+timing.ReportDelayTicks && w.host.config.Health.IsOutlier(observer.LogStage, time.Duration(writeTicks)*tickInterval)
 }

@@ -1,22 +1,26 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
+)
 
 // Timeouts are counted in ticks that the worker really ran, so a starved or
 // paused process does not count the time that it lost against its peers.
 const (
-	tickInterval   = 50 * time.Millisecond
+	tickInterval   = timing.TickInterval
 	ticksPerSecond = int64(time.Second / tickInterval)
 
 	// A disk is slow, and the node no candidate for a leadership transfer, from a
 	// write that takes slowDiskTicks until slowDiskMemoryTicks later.
-	slowDiskTicks       = ticksPerSecond / 2
-	slowDiskMemoryTicks = 5 * ticksPerSecond
+	slowDiskTicks       = timing.SlowDiskTicks
+	slowDiskMemoryTicks = timing.StallMemoryTicks
 	// yieldingDiskTicks is the age of a write at which leaders yield. By then, the peers whose disks are as slow
 	// have said so, and are not chosen.
-	yieldingDiskTicks = slowDiskTicks + 2*heartbeatIntervalTicks
+	yieldingDiskTicks = slowDiskTicks + timing.ReportDelayTicks
 	// stalledDiskTicks is the age of a write at which replicas stop campaigning.
-	stalledDiskTicks = 3 * ticksPerSecond / 2
+	stalledDiskTicks = timing.StalledDiskTicks
 )
 
 // findTickDeferral returns the time until which ticks would only count, or 0. A leader
@@ -30,7 +34,7 @@ func (w *worker) findTickDeferral() timestamp {
 		switch l := r.leadership; {
 		case len(r.reads) > 0 || !r.recovery.IsProven() || r.leader == 0:
 			return 0
-		case l == nil && (r.silentTicks > heartbeatIntervalTicks || r.isLeaderGone()), l != nil && l.hasUnsentCommit():
+		case l == nil && (r.election.GetSilentTicks() > heartbeatIntervalTicks || r.election.IsLeaderTerminated(electionView{r})), l != nil && l.hasUnsentCommit():
 			return 0
 		case l != nil:
 			until = getNextMultiple(w.tickedAt, heartbeatInterval)

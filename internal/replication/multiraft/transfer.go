@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 )
 
 const (
 	// transferTimeoutTicks bounds the pause in proposals that a failed transfer causes.
-	transferTimeoutTicks = ticksPerSecond / 2
+	transferTimeoutTicks = timing.TransferTimeoutTicks
 	// transferRetryTicks separates transfers that are not urgent.
-	transferRetryTicks = 10 * ticksPerSecond
+	transferRetryTicks = timing.TransferRetryTicks
 	// drainDuration is how long a node avoids leadership after TransferLeaderships.
 	drainDuration     = 30 * time.Second
 	drainPollInterval = 10 * time.Millisecond
