@@ -109,14 +109,17 @@ func TestConsumersWithOneNameAreDistinctAndRemovable(t *testing.T) {
 			assert.Equal(collect, consumerStatus{Name: "dock", Instance: instance, IsOnline: true}, consumers["dock:"+instance])
 		}
 	})
+	c.requireExitCode(3, "consumer", "remove", "dock", "--offline")
 	for _, stop := range stopFunctions {
 		stop()
 	}
-	c.requireExitCode(3, "consumer", "remove", "dock", "--offline")
-	c.waitUntil(func(collect *assert.CollectT) { // A report may still be queued.
-		c.runCommand("consumer", "remove", "dock", "--instance", `["{oslo}/"]`)
-		assert.Len(collect, c.listConsumers(collect), len(stopFunctions)-1)
+	c.waitUntil(func(collect *assert.CollectT) {
+		for instance, consumer := range c.listConsumers(collect) {
+			assert.False(collect, consumer.IsOnline, instance)
+		}
 	})
+	c.requireExitCode(0, "consumer", "remove", "dock", "--offline", "--instance", `["{oslo}/"]`)
+	assert.Len(t, c.listConsumers(t), len(stopFunctions)-1)
 	c.requireExitCode(0, "consumer", "remove", "dock")
 	assert.Empty(t, c.listConsumers(t))
 	assert.Zero(t, c.sumMetric("rootdiff_cluster_max_consumer_lag_seconds"))
