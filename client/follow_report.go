@@ -158,7 +158,7 @@ func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []Slo
 	report = &rootdiffv1.ConsumerReport{
 		Name: r.options.ConsumerName, Instance: r.options.describeInstance(r.shardIDs), Prefixes: r.prefixes, ReporterId: r.runID, Sequence: r.sequence,
 		ShardCount: uint32(len(r.shards)), Shards: r.shardIDs, IsLagUnknown: r.options.DeferConfirmation,
-		IsFinal: r.ctx.Err() != nil, IsTransient: r.options.LoadCursors == nil || !r.isPositionKnown(),
+		IsFinal: r.ctx.Err() != nil,
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -166,6 +166,8 @@ func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []Slo
 	case <-r.reportDue:
 	default:
 	}
+	// Processes that share their cursors fence each other, and the one that stops may leave a slot behind.
+	report.IsTransient = r.options.LoadCursors == nil || !r.isPositionKnown() || r.sharesStore
 	r.addLag(report)
 	for index, shardID := range r.shardIDs {
 		shard := &r.shards[index]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func TestShortFollowRepeatsItsFailedReport(t *testing.T) {
@@ -59,4 +61,29 @@ func TestUnknownPositionIsReportedAsTheCursorThatOpenedTheStream(t *testing.T) {
 	assert.Equal(t, []uint64{getOldestGeneration(last)}, report.Generations)
 	assert.NotEqual(t, report.SlotNumbers, resumedReport.SlotNumbers)
 	assert.False(t, report.IsTransient)
+}
+
+func TestRunContinuesTheSlotThatAnotherProcessHasStored(t *testing.T) {
+	t.Parallel()
+	fake := startFakeCluster(t, 1)
+	client, otherSlot := fake.newClient(t, Config{}), wire.DrawSlotID("job")
+	var stored Cursor
+	options := FollowOptions{ConsumerName: "job", OnError: func(error) {}}
+	options.LoadCursors = func(context.Context) (map[uint32]Cursor, error) { return map[uint32]Cursor{0: stored}, nil }
+	require.NoError(t, client.Follow(t.Context(), options, func(_ context.Context, batch *Batch) error {
+		info, err := ParseCursor(batch.Cursor)
+		require.NoError(t, err)
+		if stored != "" {
+			assert.Equal(t, otherSlot, info.Slot)
+			return StopFollow(nil)
+		}
+		info.Slot = otherSlot
+		stored = info.GetCursor()
+		return errors.New("the swap of the cursor failed")
+	}))
+	fake.runLocked(func() {
+		final := fake.reports[slices.IndexFunc(fake.reports, (*rootdiffv1.ConsumerReport).GetIsFinal)]
+		assert.Equal(t, []uint64{otherSlot.Number}, final.SlotNumbers)
+		assert.True(t, final.IsTransient)
+	})
 }

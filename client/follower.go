@@ -61,6 +61,8 @@ type follower struct {
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
+	// sharesStore is true once a reload has found a cursor that this run did not expect.
+	sharesStore bool
 }
 
 type followedShard struct {
@@ -558,6 +560,7 @@ func (f *follower) reloadCursors() {
 	}
 	for index, shardID := range f.shardIDs {
 		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
+			f.sharesStore = f.sharesStore || shard.cursor != cursors[shardID]
 			if err := f.resetShard(shard, cursors[shardID]); err != nil {
 				f.cancel(err)
 				return

@@ -38,6 +38,7 @@ have blocked such a reader for good, and left a hold on `TOKEN/name` unenforced.
 
 An instance shows its slowest slot, also a silent one, which closes thold5-4. Alone, that rule would page for every consumer that stores no cursors, since each of its restarts
 leaves a slot behind. A run without `LoadCursors`, or with an unknown position, is therefore *transient*: its slot leaves the lag, though not the hold, once a later new slot has replaced it.
+A run that has reloaded a cursor which it did not store is transient too: two processes on one database fence each other, and the last to claim may be the one that stops.
 The price is that a stopped HTTP consumer is hidden by a later one of the same name that starts without cursors.
 
 K6: a replica cannot know for how long the shard clock stood still before its start. It now says so, and the leader then dates the cursor by the slot's last current report.

@@ -1639,7 +1639,7 @@ type ConsumerReport struct {
 	Sequence uint64 `protobuf:"varint,33,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// True in the report that follows the end of the run.
 	IsFinal bool `protobuf:"varint,34,opt,name=is_final,json=isFinal,proto3" json:"is_final,omitempty"`
-	// True if the consumer may store no cursors, so that a later run with a new slot replaces this one in the list of consumers.
+	// True if the consumer may store no cursors of its own, so that a later run with a new slot replaces this one in the list of consumers.
 	IsTransient bool `protobuf:"varint,35,opt,name=is_transient,json=isTransient,proto3" json:"is_transient,omitempty"`
 	// True if a cursor's age is unknown. The lag is then the time since the slot was last current.
 	IsAgeUnknown bool `protobuf:"varint,36,opt,name=is_age_unknown,json=isAgeUnknown,proto3" json:"is_age_unknown,omitempty"`
