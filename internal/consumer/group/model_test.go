@@ -29,6 +29,7 @@ type modelBatch struct {
 type modelProcess struct {
 	*process
 	isRunning bool
+	resumesAt time.Time
 	queue     []modelBatch
 	// unsentReceipts are those of applied batches.
 	unsentReceipts []string
@@ -146,14 +147,18 @@ func (m *model) stopProcess(p *modelProcess) {
 }
 
 func (m *model) runStep() {
-	p, shard := m.processes[len(m.processes)-1-m.random.IntN(min(len(m.processes), 4))], uint32(m.random.IntN(modelShardCount))
+	p, shard := m.processes[len(m.processes)-1-m.random.IntN(min(len(m.processes), 3))], uint32(m.random.IntN(modelShardCount))
+	// A paused process neither sends nor applies anything.
+	if m.random.IntN(60) == 0 {
+		p.resumesAt = m.now.Add(time.Duration(m.random.Int64N(int64(3 * wire.GroupLeaseDuration))))
+	}
 	switch action := m.random.IntN(100); {
 	case action < 10:
 		state := m.states[shard][len(m.states[shard])-1]
 		state[m.random.IntN(modelKeyCount)] = m.random.IntN(3)
 		m.states[shard] = append(m.states[shard], state)
 	case action < 20:
-		m.now = m.now.Add(time.Duration(m.random.IntN(1500)) * time.Millisecond)
+		m.now = m.now.Add(time.Duration(m.random.IntN(400)) * time.Millisecond)
 		m.saveChanges(true)
 	case action < 21:
 		m.replaceCoordinator()
@@ -161,22 +166,23 @@ func (m *model) runStep() {
 		index := m.random.IntN(len(m.delayed))
 		m.sendRequest(m.delayed[index])
 		m.delayed = slices.Delete(m.delayed, index, index+1)
-	case action < 24:
+	case action < 24 && m.random.IntN(2) == 0:
 		m.addProcess(fmt.Sprint(m.processCount))
-	case action < 26:
+	case action < 25:
 		m.declareStopped(p.member, m.random.IntN(2) == 0)
-	case action < 36 && len(p.queue) > 0:
+	case m.now.Before(p.resumesAt):
+	case action < 32 && len(p.queue) > 0:
 		m.applyBatch(p)
-	case action < 44 && len(p.unsentReceipts) > 0:
+	case action < 40 && len(p.unsentReceipts) > 0:
 		m.sendUnreliably(&rootdiffv1.GroupHeartbeat{IsConfirmation: true, Cursors: p.unsentReceipts[len(p.unsentReceipts)-1:]})
 		p.unsentReceipts = p.unsentReceipts[:len(p.unsentReceipts)-1]
 	case !p.isRunning:
-	case action < 45:
+	case action == 40 && m.random.IntN(2) == 0:
 		p.isRunning = false
 		m.sendUnreliably(p.buildLastHeartbeat())
-	case action < 70:
+	case action < 62:
 		m.renewMembership(p)
-	case action < 82:
+	case action < 74:
 		p.leases.ActivateLeases()
 	default:
 		m.readBatch(p, shard)
@@ -221,7 +227,7 @@ func (m *model) finish() {
 
 func TestCopyEndsEqualToTheRoot(t *testing.T) {
 	for _, name := range []string{"exclusive", "fenced"} {
-		for seed := range uint64(200) {
+		for seed := range uint64(600) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				m := &model{harness: newHarness(t, modelShardCount), random: rand.New(rand.NewPCG(seed, 0)), isFenced: name == "fenced"}
 				for shard := range m.states {
@@ -229,7 +235,7 @@ func TestCopyEndsEqualToTheRoot(t *testing.T) {
 				}
 				m.addProcess("a")
 				m.addProcess("b")
-				for range 20 + m.random.IntN(800) {
+				for range 50 << m.random.IntN(6) {
 					m.runStep()
 				}
 				m.finish()
