@@ -25,4 +25,4 @@ join the other four, and six of eleven confirm, while the five still renew each 
 members up to its own ID, and the initial nodes. The leader requires that the unconfirmed nodes are a majority of no such prefix. That needs no
 stored state. It is pessimistic when most of the oldest members are dead, until they return or are removed.
 
-A removed node is no member. If it still runs, cut off, it accepts tokens until its lease expires.
+A removed node that still runs, cut off, accepts tokens too. It [counts as a member](bugs/removed-node-accepts-revoked-token.md) until it cannot.

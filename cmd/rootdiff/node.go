@@ -138,11 +138,13 @@ func newNodeDrainCommand(global *globalFlags) *cobra.Command {
 
 func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 	var wait time.Duration
+	var isStopped bool
 	command := &cobra.Command{
 		Use:   "remove NODE",
 		Short: "Drain a node, live or dead, and then remove it permanently",
 		Long: "Drain a node, live or dead, and then remove it permanently.\n\n" +
-			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.",
+			"Once its replicas are elsewhere, the node's process exits and its data directory is refused.\n" +
+			"A node that is down or cut off may accept tokens until its lease expires, and \"token revoke\" waits for that.",
 		Example: "  rootdiff node remove 4 --wait 1h\n  rootdiff node remove 10.0.3.1:7400 --force",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -153,14 +155,17 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 			if err := confirmAction(command, "Node %d will be drained and removed; its data directory cannot be used again.", id); err != nil {
 				return err
 			}
-			response := &rootdiffv1.RemoveResponse{IsRemoved: true}
+			request, response := &rootdiffv1.RemoveRequest{NodeId: id, IsStopped: isStopped}, &rootdiffv1.RemoveResponse{IsRemoved: true}
 			err = runDrain(command.Context(), global, id, wait, true, func() (isDone bool, err error) {
-				started, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, &rootdiffv1.RemoveRequest{NodeId: id})
+				started, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, request)
 				if wait <= 0 {
 					response = started
 				}
 				return started.GetIsRemoved(), err
 			})
+			if err == nil && isStopped && wait > 0 { // The declaration has an effect only on a removed node.
+				response, err = callAdmin(command.Context(), global, rootdiffv1.AdminClient.Remove, request)
+			}
 			if err != nil {
 				return err
 			}
@@ -174,6 +179,8 @@ func newNodeRemoveCommand(global *globalFlags) *cobra.Command {
 		},
 	}
 	command.Flags().DurationVar(&wait, "wait", 0, "wait up to this long until the node is removed")
+	command.Flags().BoolVar(&isStopped, "stopped", false,
+		"declare that the node's process has ended, so that no revocation waits for it; needs --wait, unless the node is removed already")
 	addForceFlag(command)
 	return command
 }

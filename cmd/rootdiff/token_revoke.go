@@ -78,7 +78,8 @@ func awaitRevocation(ctx context.Context, global *globalFlags, status *rootdiffv
 }
 
 func newUncertainRevocationError(subject string, status *rootdiffv1.RevokeTokenResponse, waitError error) error {
-	remedy := "for as long as they reach each other. Reconnect or remove them, and repeat this command"
+	remedy := "for as long as they reach each other. Reconnect them, or stop them and run `rootdiff node remove NODE --stopped --wait 1h`. " +
+		"Then repeat this command"
 	if status.RemainingWaitMs > 0 {
 		remaining := (time.Duration(status.RemainingWaitMs) * time.Millisecond).Truncate(time.Minute) + time.Minute
 		remedy = fmt.Sprintf("for up to %s. To wait for that, repeat this command with --wait %s", remaining, remaining)

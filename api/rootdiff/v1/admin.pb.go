@@ -948,8 +948,10 @@ func (x *DrainResponse) GetRemainingGroupCount() uint32 {
 }
 
 type RemoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Declares that the node's process has ended, so that no revocation waits for its token lease. It has an effect only if the response has is_removed.
+	IsStopped     bool `protobuf:"varint,2,opt,name=is_stopped,json=isStopped,proto3" json:"is_stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -989,6 +991,13 @@ func (x *RemoveRequest) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *RemoveRequest) GetIsStopped() bool {
+	if x != nil {
+		return x.IsStopped
+	}
+	return false
 }
 
 type RemoveResponse struct {
@@ -2231,11 +2240,12 @@ func (x *RevokeTokenRequest) GetName() string {
 
 type RevokeTokenResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The members that did not confirm the revocation in time. Each applies it once it reaches a node that has it.
+	// The nodes that did not confirm the revocation in time. Each applies it once it reaches a node that has it.
+	// That includes a removed node until it knows of its removal, its token lease has expired, or RemoveRequest.is_stopped.
 	UnconfirmedNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=unconfirmed_node_ids,json=unconfirmedNodeIds,proto3" json:"unconfirmed_node_ids,omitempty"`
-	// True if no member accepts the token: all have confirmed the revocation, or the token leases of the others have expired.
+	// True if no node accepts the token: all have confirmed the revocation, or the token leases of the others have expired.
 	IsCertain bool `protobuf:"varint,2,opt,name=is_certain,json=isCertain,proto3" json:"is_certain,omitempty"`
-	// The time until those leases expire. 0 if is_certain, or if the unconfirmed members are enough to renew each other's leases.
+	// The time until those leases expire. 0 if is_certain, or if the unconfirmed nodes are enough to renew each other's leases.
 	RemainingWaitMs uint32 `protobuf:"varint,3,opt,name=remaining_wait_ms,json=remainingWaitMs,proto3" json:"remaining_wait_ms,omitempty"`
 	// Identifies the revocation in CheckRevocationRequest.
 	TokensVersion uint64 `protobuf:"varint,4,opt,name=tokens_version,json=tokensVersion,proto3" json:"tokens_version,omitempty"`
@@ -2432,9 +2442,11 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"C\n" +
 	"\rDrainResponse\x122\n" +
-	"\x15remaining_group_count\x18\x01 \x01(\rR\x13remainingGroupCount\"(\n" +
+	"\x15remaining_group_count\x18\x01 \x01(\rR\x13remainingGroupCount\"G\n" +
 	"\rRemoveRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"c\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"is_stopped\x18\x02 \x01(\bR\tisStopped\"c\n" +
 	"\x0eRemoveResponse\x122\n" +
 	"\x15remaining_group_count\x18\x01 \x01(\rR\x13remainingGroupCount\x12\x1d\n" +
 	"\n" +

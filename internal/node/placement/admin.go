@@ -143,13 +143,15 @@ func (l *leader) drainNode(ctx context.Context, request *rootdiffv1.DrainRequest
 
 func (l *leader) removeNode(ctx context.Context, request *rootdiffv1.RemoveRequest) (*rootdiffv1.RemoveResponse, error) {
 	err := l.mutate(ctx, func(d *draft) error {
-		if getNode(d.ClusterState, request.NodeId).GetState() == nodeRemoved {
-			return nil
+		if getNode(d.ClusterState, request.NodeId).GetState() != nodeRemoved {
+			if err := d.setNodeState(request.NodeId, nodeRemoving); err != nil {
+				return err
+			}
+			l.finishRemovals(d)
 		}
-		if err := d.setNodeState(request.NodeId, nodeRemoving); err != nil {
-			return err
+		if request.IsStopped && getNode(d.ClusterState, request.NodeId).MayHoldTokenLease {
+			d.editNode(request.NodeId).MayHoldTokenLease = false
 		}
-		l.finishRemovals(d)
 		return nil
 	})
 	if err != nil {

@@ -115,6 +115,7 @@ func (l *leader) runController() {
 		// A round that fails is superseded by the next one.
 		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error {
 			l.planRound(d, moves, time.Now())
+			l.endTokenLeases(d)
 			return nil
 		}})
 		l.groups.RunRound()
@@ -143,7 +144,9 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 	for _, record := range state.Nodes {
 		id := record.Node.Id
 		if record.State == nodeRemoved {
-			delete(l.heartbeats, id)
+			if !record.MayHoldTokenLease {
+				delete(l.heartbeats, id)
+			}
 			continue
 		}
 		h, found := l.heartbeats[id]
@@ -277,7 +280,7 @@ func (l *leader) finishRemovals(d *draft) {
 	for _, record := range d.Nodes {
 		if id := record.Node.Id; record.State == nodeRemoving && countHostedGroups(d.ClusterState, id) == 0 {
 			removed := d.editNode(id)
-			removed.State, removed.InitialShards = nodeRemoved, nil
+			removed.State, removed.InitialShards, removed.MayHoldTokenLease = nodeRemoved, nil, true
 			l.agent.config.Logger.Info("removed a node", "removed_node_id", id)
 		}
 	}

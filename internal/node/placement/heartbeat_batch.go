@@ -72,22 +72,28 @@ func (a *Agent) forwardBatch() {
 	a.confirmation.recordOffset(sentAt, response.ConfirmationOffsetMs)
 }
 
-// forwardHeartbeat passes a heartbeat to the leader and then holds the call as the leader would. isRecorded is false
-// if the leader was not reached.
-func (a *Agent) forwardHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (isRecorded bool, err error) {
-	receivedAt := time.Now()
+// sendInBatch passes a heartbeat to the leader, and returns nil if that was not reached.
+func (a *Agent) sendInBatch(request *peerpb.SyncRequest) *peerpb.ForwardHeartbeatsResponse {
 	batch := a.addToBatch(func(batch *peerpb.ForwardHeartbeatsRequest) {
 		batch.Heartbeats = append(batch.Heartbeats, request)
 	})
 	select {
 	case <-batch.done:
+		return batch.response
 	case <-a.ctx.Done():
+		return nil
+	}
+}
+
+// forwardHeartbeat passes a heartbeat to the leader and then holds the call as the leader would. isRecorded is false
+// if the leader was not reached.
+func (a *Agent) forwardHeartbeat(ctx context.Context, request *peerpb.SyncRequest) (isRecorded bool, err error) {
+	receivedAt := time.Now()
+	response := a.sendInBatch(request)
+	if response == nil {
 		return false, nil
 	}
-	if batch.response == nil {
-		return false, nil
-	}
-	if err := a.holdHeartbeat(ctx, a.ctx, request, receivedAt, time.Duration(batch.response.IntervalMs)*time.Millisecond); err != nil {
+	if err := a.holdHeartbeat(ctx, a.ctx, request, receivedAt, time.Duration(response.IntervalMs)*time.Millisecond); err != nil {
 		a.addToBatch(func(batch *peerpb.ForwardHeartbeatsRequest) {
 			batch.DisconnectedNodeIds = append(batch.DisconnectedNodeIds, request.Node.Id)
 		})
@@ -112,7 +118,8 @@ func (l *leader) receiveForwardedHeartbeats(_ context.Context, request *peerpb.F
 	}
 	for _, h := range request.Heartbeats {
 		// Any other node sees that from the state, and comes to the leader, which registers or refuses it.
-		if record := getNode(state, h.Node.Id); record.State != nodeRemoved && isRegistered(record, h.Node, h.DiskId) {
+		record := getNode(state, h.Node.Id)
+		if (record.State != nodeRemoved || record.MayHoldTokenLease) && isRegistered(record, h.Node, h.DiskId) {
 			l.recordHeartbeat(h, request.NodeId, now)
 		}
 	}

@@ -71,7 +71,8 @@ type leader struct {
 	// majoritySilentAt is the last round in which half or more of the nodes that are not dead were silent.
 	majoritySilentAt time.Time
 	heartbeats       map[uint32]heartbeat
-	tokenQuorum      tokenQuorum
+	// tokenQuorums ascends in version and time. Only the first can be older than revocationDelay.
+	tokenQuorums []tokenQuorum
 }
 
 func startLeader(m *machine) *leader {
@@ -126,20 +127,19 @@ func (l *leader) awaitDistribution(ctx context.Context) (unconfirmedIDs []uint32
 	ctx, cancel := shortenDeadline(ctx, distributionTimeout)
 	defer cancel()
 	state := l.agent.getState()
-	members := listMembers(state)
-	isUnconfirmed := func(h heartbeat) bool { return !h.hasSavedTokens(state.Version) }
+	holders := listLeaseHolders(state)
 	isPending := func(record *peerpb.NodeRecord) bool {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		h, found := l.heartbeats[record.Node.Id]
-		return !found || isUnconfirmed(h) && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
+		return !found && record.State != nodeRemoved || !h.hasConfirmed(record, state.Version) && !h.isDisconnected && time.Since(h.receivedAt) < livenessTimeout
 	}
-	for slices.ContainsFunc(members, isPending) && wait.Sleep(ctx, 5*time.Millisecond) {
+	for slices.ContainsFunc(holders, isPending) && wait.Sleep(ctx, 5*time.Millisecond) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, record := range members {
-		if isUnconfirmed(l.heartbeats[record.Node.Id]) {
+	for _, record := range listMembers(state) {
+		if !l.heartbeats[record.Node.Id].hasSavedTokens(state.Version) {
 			unconfirmedIDs = append(unconfirmedIDs, record.Node.Id)
 		}
 	}

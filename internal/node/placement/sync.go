@@ -85,7 +85,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	}
 	record := getNode(state, node.Id)
 	if record.GetState() == nodeRemoved {
-		return nil, newRemovedError(node.Id)
+		return a.answerRemovedNode(state, request)
 	}
 	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
 		responses := a.identifyNodes(ctx, []string{registered, node.GrpcAddress}, identifyTimeout)
@@ -120,6 +120,17 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		response.Delta = computeDelta(state, request.KnownVersion)
 	}
 	return response, nil
+}
+
+// answerRemovedNode ends the node only after it has confirmed its removal, since revocations would otherwise wait for its token lease.
+func (a *Agent) answerRemovedNode(state *peerpb.ClusterState, request *peerpb.SyncRequest) (*peerpb.SyncResponse, error) {
+	if record := getNode(state, request.Node.Id); record.MayHoldTokenLease {
+		if !hasReceivedRemoval(record, request.KnownVersion) {
+			return &peerpb.SyncResponse{Delta: computeDelta(state, request.KnownVersion)}, nil
+		}
+		a.sendInBatch(request)
+	}
+	return nil, newRemovedError(request.Node.Id)
 }
 
 // receiveHeartbeat records a report and then holds the call, unless the node has just found this leader and

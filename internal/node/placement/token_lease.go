@@ -69,9 +69,12 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 	}
 }
 
-// CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration.
-// It takes no lock.
+// CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration, or it knows
+// of its removal. It takes no lock.
 func (a *Agent) CheckTokenLease() error {
+	if state := a.getState(); state != nil && getNode(state, a.identity.Load().NodeID).GetState() == nodeRemoved {
+		return apierror.New(apierror.Unavailable, "this node was removed from the cluster, and accepts no token")
+	}
 	for _, confirmedAt := range []*time.Time{a.tokenLease.syncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
 		if confirmedAt != nil && time.Since(*confirmedAt) < tokenLeaseDuration {
 			return nil

@@ -56,35 +56,62 @@ func (l *leader) checkRevocation(ctx context.Context, request *rootdiffv1.CheckR
 	return l.getRevocationStatus(tokens.GetVersion()), nil
 }
 
+// listLeaseHolders returns the nodes that may accept tokens: the members, and the removed nodes that may not know of their removal.
+func listLeaseHolders(state *peerpb.ClusterState) []*peerpb.NodeRecord {
+	return slices.DeleteFunc(slices.Clone(state.Nodes), func(r *peerpb.NodeRecord) bool { return r.State == nodeRemoved && !r.MayHoldTokenLease })
+}
+
+// hasReceivedRemoval reports whether the node of record has its own removal in its state of knownVersion, and so refuses all tokens.
+func hasReceivedRemoval(record *peerpb.NodeRecord, knownVersion uint64) bool {
+	return record.State == nodeRemoved && knownVersion >= record.Version
+}
+
+// hasConfirmed reports whether the sender, whose record is given, accepts no token that the state of version lacks.
+func (h heartbeat) hasConfirmed(record *peerpb.NodeRecord, version uint64) bool {
+	return h.hasSavedTokens(version) || hasReceivedRemoval(record, h.knownVersion)
+}
+
 // getRevocationStatus describes the revocations in the tokens of version.
 func (l *leader) getRevocationStatus(version uint64) *rootdiffv1.RevokeTokenResponse {
 	state, status := l.agent.getState(), &rootdiffv1.RevokeTokenResponse{TokensVersion: version}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for _, record := range listMembers(state) {
-		if !l.heartbeats[record.Node.Id].hasSavedTokens(version) {
+	for _, record := range listLeaseHolders(state) {
+		if !l.heartbeats[record.Node.Id].hasConfirmed(record, version) {
 			status.UnconfirmedNodeIds = append(status.UnconfirmedNodeIds, record.Node.Id)
 		}
 	}
-	if l.tokenQuorum.version < version && !canRenewLeases(state, status.UnconfirmedNodeIds) {
-		l.tokenQuorum = tokenQuorum{version, time.Now()}
+	for len(l.tokenQuorums) > 1 && time.Since(l.tokenQuorums[1].observedAt) >= revocationDelay {
+		l.tokenQuorums = l.tokenQuorums[1:]
 	}
-	switch remaining := revocationDelay - time.Since(l.tokenQuorum.observedAt); {
-	case len(status.UnconfirmedNodeIds) == 0:
-		status.IsCertain = true
-	case l.tokenQuorum.version < version:
-	case remaining <= 0:
-		status.IsCertain = true
-	default:
-		status.RemainingWaitMs = uint32((remaining + time.Millisecond - 1).Milliseconds())
+	index := slices.IndexFunc(l.tokenQuorums, func(quorum tokenQuorum) bool { return quorum.version >= version })
+	if index < 0 && !canRenewLeases(state, status.UnconfirmedNodeIds) {
+		index, l.tokenQuorums = len(l.tokenQuorums), append(l.tokenQuorums, tokenQuorum{version, time.Now()})
+	}
+	if status.IsCertain = len(status.UnconfirmedNodeIds) == 0; !status.IsCertain && index >= 0 {
+		remaining := max(revocationDelay-time.Since(l.tokenQuorums[index].observedAt), 0)
+		status.IsCertain, status.RemainingWaitMs = remaining == 0, uint32((remaining + time.Millisecond - 1).Milliseconds())
 	}
 	return status
+}
+
+// endTokenLeases records the removed nodes that can accept no token again. A node that has the removal gives no lease to the
+// removed one, so a removal becomes certain as a revocation does.
+func (l *leader) endTokenLeases(d *draft) {
+	for _, record := range d.Nodes {
+		if !record.MayHoldTokenLease || record.Version == d.Version {
+			continue
+		}
+		if status := l.getRevocationStatus(record.Version); status.IsCertain || !slices.Contains(status.UnconfirmedNodeIds, record.Node.Id) {
+			d.editNode(record.Node.Id).MayHoldTokenLease = false
+		}
+	}
 }
 
 // canRenewLeases reports whether some of nodeIDs may be a majority of the members that they know, which can lack the
 // latest. IDs rise, so a node knows all members with a lower ID, and at least the initial nodes and the replica count.
 func canRenewLeases(state *peerpb.ClusterState, nodeIDs []uint32) bool {
-	members, count := listMembers(state), 0
+	members, count := listLeaseHolders(state), 0
 	for index, record := range members {
 		if slices.Contains(nodeIDs, record.Node.Id) {
 			count++

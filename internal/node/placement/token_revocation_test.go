@@ -101,3 +101,91 @@ func TestNodesThatMissedLaterJoinsCanRenewLeases(t *testing.T) {
 		require.Equal(t, test.expected, canRenewLeases(state, test.nodeIDs), "%+v", test)
 	}
 }
+
+// startClusterWithSpareNodes returns nodes that can be removed, and that know the token "reader".
+func startClusterWithSpareNodes(t *testing.T, nodeCount int) (c *testCluster, followers []*testNode, secret string) {
+	c = startCluster(t, nodeCount, newSmallConfig())
+	created, err := c.nodes[0].getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
+	require.NoError(t, err)
+	leader := c.getMetadataLeader()
+	return c, slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == leader }), created.Secret
+}
+
+func (c *testCluster) removeNode(request *rootdiffv1.RemoveRequest) {
+	c.waitUntil("the removal", func() bool {
+		response, _ := c.getMetadataLeader().getAdmin().Remove(c.newContext(testTimeout), request)
+		return response.GetIsRemoved()
+	})
+}
+
+func TestRevocationWaitsForTheLeaseOfARemovedNode(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, followers, secret := startClusterWithSpareNodes(t, 4)
+		node := followers[0]
+		node.stop() // Its agent keeps its state, like that of a node that is cut off.
+		c.removeNode(&rootdiffv1.RemoveRequest{NodeId: node.getID()})
+		status := c.revokeReader()
+		_, found := node.agent.LookupToken(secret)
+		require.True(t, found)
+		require.NoError(t, node.agent.CheckTokenLease())
+		require.False(t, status.IsCertain)
+		require.Equal(t, []uint32{node.getID()}, status.UnconfirmedNodeIds)
+
+		leader := c.getMetadataLeader()
+		leader.stop()
+		leader.start().waitUntilRunning()
+		c.waitUntilSettled()
+		require.False(t, c.checkRevocation(0).IsCertain)
+		time.Sleep(revocationDelay + livenessTimeout)
+		require.Error(t, node.agent.CheckTokenLease())
+		status = c.checkRevocation(0)
+		require.True(t, status.IsCertain)
+		require.Empty(t, status.UnconfirmedNodeIds)
+	})
+}
+
+func TestRevocationDoesNotWaitForANodeThatKnowsOfItsRemoval(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, followers, _ := startClusterWithSpareNodes(t, 4)
+		c.removeNode(&rootdiffv1.RemoveRequest{NodeId: followers[0].getID()})
+		require.True(t, c.revokeReader().IsCertain)
+		require.Error(t, followers[0].agent.CheckTokenLease())
+		require.ErrorContains(t, followers[0].waitForFailure(), "was removed")
+	})
+}
+
+func TestRemovedMajorityKeepsARevocationUncertainUntilItIsDeclaredStopped(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, followers, _ := startClusterWithSpareNodes(t, 3)
+		for _, node := range followers {
+			c.addNode().waitUntilRunning()
+			c.waitUntilSettled()
+			node.stop()
+			c.removeNode(&rootdiffv1.RemoveRequest{NodeId: node.getID()})
+		}
+		c.revokeReader()
+		time.Sleep(2 * revocationDelay)
+		status := c.checkRevocation(0)
+		require.False(t, status.IsCertain)
+		require.Zero(t, status.RemainingWaitMs)
+		for _, node := range followers {
+			c.removeNode(&rootdiffv1.RemoveRequest{NodeId: node.getID(), IsStopped: true})
+		}
+		require.True(t, c.checkRevocation(0).IsCertain)
+	})
+}
+
+func TestLaterRevocationDoesNotDelayAnEarlierOne(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, _ := startTokenCluster(t)
+		node.stop()
+		version := c.revokeReader().TokensVersion
+		time.Sleep(revocationDelay / 2)
+		_, err := c.getMetadataLeader().getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
+		require.NoError(t, err)
+		laterVersion := c.revokeReader().TokensVersion
+		time.Sleep(revocationDelay / 2)
+		require.True(t, c.checkRevocation(version).IsCertain)
+		require.False(t, c.checkRevocation(laterVersion).IsCertain)
+	})
+}

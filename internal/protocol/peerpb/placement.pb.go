@@ -185,8 +185,10 @@ type NodeRecord struct {
 	DiskId  uint64                 `protobuf:"varint,4,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// The replicas that this disk must bootstrap. Cleared once it has, or when the disk is replaced.
 	InitialShards []*PlacementRecord `protobuf:"bytes,5,rep,name=initial_shards,json=initialShards,proto3" json:"initial_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set on a removed node while it may still run without knowing of its removal, and accept tokens.
+	MayHoldTokenLease bool `protobuf:"varint,6,opt,name=may_hold_token_lease,json=mayHoldTokenLease,proto3" json:"may_hold_token_lease,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -252,6 +254,13 @@ func (x *NodeRecord) GetInitialShards() []*PlacementRecord {
 		return x.InitialShards
 	}
 	return nil
+}
+
+func (x *NodeRecord) GetMayHoldTokenLease() bool {
+	if x != nil {
+		return x.MayHoldTokenLease
+	}
+	return false
 }
 
 type PlacementRecord struct {
@@ -2663,14 +2672,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
 	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
-	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\xde\x01\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\x8f\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
 	"\x04node\x18\x02 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12,\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.rootdiff.v1.NodeStateR\x05state\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\x04R\x06diskId\x12H\n" +
-	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\"\xa4\x01\n" +
+	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\x12/\n" +
+	"\x14may_hold_token_lease\x18\x06 \x01(\bR\x11mayHoldTokenLease\"\xa4\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
