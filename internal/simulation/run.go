@@ -41,7 +41,7 @@ var (
 	seedCountFlag      = flag.Int("simulation.seeds", 0, "the number of seeds of each test (default: the test's own)")
 	keepFlag           = flag.Bool("simulation.keep", false, "keep the logs of passed runs too")
 	coverDirectoryFlag = flag.String("simulation.coverdir", "", "write coverage data to this absolute directory, for go tool covdata")
-	profileFlag        = flag.String("simulation.cpuprofile", "", "write a CPU profile of a run to this absolute path")
+	argumentsFlag      = flag.String("simulation.arguments", "", "further flags of each run, such as -test.cpuprofile=/absolute/path")
 )
 
 // Options configures RunTest.
@@ -109,7 +109,8 @@ func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) st
 	directory, err := os.MkdirTemp("", fmt.Sprintf("rootdiff-simulation-%s-%d-", filepath.Base(testName), seed))
 	require.NoError(t, err)
 	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(testName), "/", "$/^") + "$"
-	command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run", pattern, "-test.gocoverdir", *coverDirectoryFlag, "-test.cpuprofile", *profileFlag)
+	command := exec.CommandContext(t.Context(), binary, "-test.v", "-test.run", pattern, "-test.gocoverdir", *coverDirectoryFlag)
+	command.Args = append(command.Args, strings.Fields(*argumentsFlag)...)
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "TZ=UTC", fmt.Sprintf("%s=%d", seedVariable, seed), directoryVariable+"="+directory,
 		"ROOTDIFF_FAILPOINTS="+strings.Join(slices.Concat(failpoints, []string{failpoint.SmallLimits}), ","))
 	output, runErr := command.CombinedOutput()
