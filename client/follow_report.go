@@ -179,7 +179,8 @@ func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []Slo
 		if slotIndex < 0 {
 			slotIndex, report.SlotNumbers = len(report.SlotNumbers), append(report.SlotNumbers, shard.slot.Number)
 		}
-		slots, report.SlotIndexes, report.Generations = append(slots, shard.slot), append(report.SlotIndexes, uint32(slotIndex)), append(report.Generations, generation)
+		slots, report.SlotIndexes, report.Generations = append(slots, shard.slot), append(report.SlotIndexes, uint32(slotIndex)), append(report.Generations,
+			generation)
 		if shard.needsClaim {
 			report.ClaimedShards = append(report.ClaimedShards, shardID)
 		}

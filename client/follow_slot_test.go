@@ -40,7 +40,8 @@ func startSlotFixture(t *testing.T) *slotFixture {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	f.admin = rootdiffv1.NewAdminClient(connection)
-	dropReport := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	dropReport := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker,
+		options ...grpc.CallOption) error {
 		if f.dropsReports.Load() && method == rootdiffv1.Replica_ReportConsumer_FullMethodName {
 			return apierror.New(apierror.Unavailable, "injected")
 		}

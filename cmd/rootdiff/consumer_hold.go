@@ -30,7 +30,8 @@ func newConsumerHoldCommand(global *globalFlags) *cobra.Command {
 			if limitMs == 0 {
 				return newUsageError("expected --limit, such as 72h")
 			}
-			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.HoldConsumer, &rootdiffv1.HoldConsumerRequest{Name: arguments[0], LimitMs: limitMs})
+			response, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.HoldConsumer, &rootdiffv1.HoldConsumerRequest{Name: arguments[0],
+				LimitMs: limitMs})
 			if err != nil {
 				return err
 			}

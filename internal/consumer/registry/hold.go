@@ -31,7 +31,8 @@ func (t *transaction) placeHold(name string, limitMs uint64) error {
 	index, found := searchHold(t.holds, name)
 	switch {
 	case limitMs <= t.state.Config.RetentionMs || limitMs > uint64(MaxDuration.Milliseconds()):
-		return apierror.New(apierror.InvalidArgument, "the limit is %d ms, expected more than the retention of %s and at most %s", limitMs, getRetention(t.state), MaxDuration)
+		return apierror.New(apierror.InvalidArgument, "the limit is %d ms, expected more than the retention of %s and at most %s", limitMs, getRetention(t.state),
+			MaxDuration)
 	case found:
 		old := t.holds[index]
 		hold.Id, hold.EffectiveUnixMs = old.Id, min(hold.EffectiveUnixMs, max(old.EffectiveUnixMs, t.nowUnixMs-int64(old.LimitMs)))

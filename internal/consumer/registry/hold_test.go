@@ -148,7 +148,8 @@ func TestRepartitionedConsumerContinuesItsSlots(t *testing.T) {
 		for shard, instance := range []string{"0/2", "1/2"} {
 			shards := []uint32{uint32(shard)}
 			f.sendReport(&rootdiffv1.ConsumerReport{
-				Name: testName, Instance: instance, ReporterId: 1, Shards: shards, ClaimedShards: shards, Generations: []uint64{10}, SlotNumbers: []uint64{2 + 2*uint64(shard)},
+				Name: testName, Instance: instance, ReporterId: 1, Shards: shards, ClaimedShards: shards, Generations: []uint64{10},
+				SlotNumbers: []uint64{2 + 2*uint64(shard)},
 			})
 		}
 		f.placeHold()

@@ -68,7 +68,8 @@ func (l *Leader) Run(roundInterval time.Duration) {
 			t.runRound()
 			_ = l.commitTransaction(t, true) // The next round repeats it.
 			if l.refusedCount > 0 {
-				l.logger.Warn(`new consumers are not listed, because the list or their credential's share of it is full; see "rootdiff consumer remove"`, "count", l.refusedCount)
+				l.logger.Warn(`new consumers are not listed, because the list or their credential's share of it is full; see "rootdiff consumer remove"`, "count",
+					l.refusedCount)
 			}
 			l.refusedCount = 0
 		case <-l.term.Done():

@@ -37,7 +37,8 @@ func TestMigrationKeepsEveryHeldRange(t *testing.T) {
 		consumer := newReporter(80, 0)
 		consumer.OtherReporters = []*peerpb.ConsumerRecord{newReporter(10, 12)}
 		// The second range is from a report that no leader has replicated.
-		f.migrateConsumer(consumer, []*peerpb.HeldRange{{FromGeneration: 10, ToGeneration: 12}, {FromGeneration: 30, ToGeneration: 35}, {FromGeneration: 80, ToGeneration: openEnd}})
+		f.migrateConsumer(consumer, []*peerpb.HeldRange{{FromGeneration: 10, ToGeneration: 12}, {FromGeneration: 30, ToGeneration: 35}, {FromGeneration: 80,
+			ToGeneration: openEnd}})
 		require.False(f, f.isOpen(0, 2))
 		require.False(f, f.getInstance().IsOnline)
 		require.InDelta(f, time.Minute.Milliseconds(), f.getInstance().LagMs, 1)

@@ -73,7 +73,8 @@ func (t *transaction) admitRecord(r, old *record) error {
 			}
 		}
 		if oldest == nil {
-			return apierror.New(apierror.Overloaded, `the list of consumers has %d records, %d of them of credential %q, and no room for %q; see "rootdiff consumer remove"`,
+			return apierror.New(apierror.Overloaded,
+				`the list of consumers has %d records, %d of them of credential %q, and no room for %q; see "rootdiff consumer remove"`,
 				t.quota.total.recordCount, own.recordCount-1, r.Credential, r.Report.Name)
 		}
 		t.replaceRecord(getKey(oldest), nil)

@@ -124,7 +124,8 @@ func (f *fixture) ListNodeReports() map[uint32]*peerpb.NodeReport {
 		for index := range f.shards {
 			shard := &f.shards[index]
 			f.applyHolds(shard)
-			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Group: uint32(index), SlotVersion: shard.holds.Version, SlotGeneration: shard.slotGeneration})
+			report.Replicas = append(report.Replicas, &peerpb.ReplicaReport{Group: uint32(index), SlotVersion: shard.holds.Version,
+				SlotGeneration: shard.slotGeneration})
 		}
 	})
 	return map[uint32]*peerpb.NodeReport{1: report}

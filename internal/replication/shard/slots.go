@@ -106,5 +106,6 @@ func (r *Replica) CheckSlot(slot wire.SlotID) error {
 	if _, isOpen := slices.BinarySearchFunc(applied.openSlots, slot, wire.SlotID.Compare); isOpen {
 		return nil
 	}
-	return apierror.New(apierror.SlotClosed, "shard %d: the consumer has a hold, and its slot %s is not open until the metadata leader has its report", r.shard, slot)
+	return apierror.New(apierror.SlotClosed, "shard %d: the consumer has a hold, and its slot %s is not open until the metadata leader has its report", r.shard,
+		slot)
 }
