@@ -2,6 +2,7 @@ package recordfile
 
 import (
 	"bytes"
+	"fmt"
 	"regexp"
 	"unicode"
 )
@@ -61,6 +62,28 @@ func (l *csvLayout) scanRecords(data []byte, onQuoted func(start, end int)) (len
 		if onQuoted != nil {
 			onQuoted(start, offset)
 		}
+	}
+}
+
+// hasAmbiguousQuotes is true under QuotesAuto for the layouts that tools also write without quoting: tabs, vertical bars, and a single column.
+func (l *csvLayout) hasAmbiguousQuotes() bool {
+	return l.quotes != QuotesCSV && l.quotes != QuotesNone && (len(l.names) == 1 || l.delimiter == '\t' || l.delimiter == '|')
+}
+
+// newQuoteReporter returns a function that takes the chunks in order, and reports the first field whose quotes are ambiguous.
+func (l *csvLayout) newQuoteReporter(onNotice func(string)) func(chunk []byte, firstLine int64) {
+	isDue := onNotice != nil && l.hasAmbiguousQuotes()
+	return func(chunk []byte, firstLine int64) {
+		if !isDue {
+			return
+		}
+		l.scanRecords(chunk, func(start, end int) {
+			if isDue {
+				isDue = false
+				onNotice(fmt.Sprintf("line %d: reading %.40q without its quotes, and so every later quoted field; "+
+					"pass --quotes none if the quotes are text, or else --quotes csv", firstLine+countLines(chunk[:start]), chunk[start:end]))
+			}
+		})
 	}
 }
 

@@ -45,15 +45,14 @@ func (c *csvChunk) checkNotRuleOrFooter(row []string, line int64) error {
 	return nil
 }
 
-// checkMergedRows applies to the layouts that tools also write without quoting: tabs, vertical bars, and a single column.
-// There a text that starts with a quote would enclose all rows up to one that ends with a quote, and with them their delimiters.
+// checkMergedRows refuses a quoted field whose lines may be rows: a text that starts with a quote encloses all rows up to one that
+// ends with a quote. The delimiters of those rows are then in that field, or add fields to the row.
 func (c *csvChunk) checkMergedRows(row []string) error {
-	hasOneColumn := len(c.names) == 1
-	if c.quotes == QuotesCSV || !hasOneColumn && c.delimiter != '\t' && c.delimiter != '|' {
+	if !c.hasAmbiguousQuotes() {
 		return nil
 	}
 	for index, field := range row {
-		if strings.Contains(field, "\n") && (hasOneColumn || strings.IndexByte(field, c.delimiter) >= 0) {
+		if strings.Contains(field, "\n") && (len(c.names) == 1 || len(row) > len(c.names) || strings.IndexByte(field, c.delimiter) >= 0) {
 			return fmt.Errorf("field %d (%.40q) starts with a quote that ends %d lines later; pass --quotes none if those lines are rows, or else --quotes csv",
 				index+1, field, strings.Count(field, "\n"))
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
@@ -31,6 +32,7 @@ func TestTextThatToolsAddIsRefused(t *testing.T) {
 		"sqlite3 -tabs":        {unquotedTSV, "line 2: field 2 (\"Fragile\\nFW2\\tx\\nFW3\\t24\") starts with a quote that ends 2 lines later"},
 		"sqlite3 -list":        {strings.ReplaceAll(unquotedTSV, "\t", "|"), "pass --quotes none"},
 		"quote in one column":  {"id\n\"FW1\nFW2\nFW3\"\n", "pass --quotes none"},
+		"quote in two columns": {"id\tnote\nFW1\t\"Fragile\n24\"\t\n", "starts with a quote that ends 1 lines later"},
 		"unclosed quote":       {"id\tnote\nFW1\t\"Fragile\nFW2\tx\n", "pass --quotes none"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -70,4 +72,50 @@ func TestUnquotedRowsSpanChunks(t *testing.T) {
 	for index, entry := range entries {
 		require.Equal(t, Entry{Line: int64(index + 2), Key: fmt.Append(nil, index), Value: []byte(`"text`)}, entry)
 	}
+}
+
+func TestFirstRemovedQuotesOfAnUnquotedLayoutAreReported(t *testing.T) {
+	const notice = `line 3: reading "\"y\"" without its quotes, and so every later quoted field; pass --quotes none if the quotes are text, or else --quotes csv`
+	for _, test := range []struct {
+		text     string
+		quotes   Quotes
+		expected []string
+	}{
+		{"id\tnote\nFW1\t24\"\nFW2\t\"y\"\n" + strings.Repeat("FW3\t\"z\"\n", chunkBytes/4), QuotesAuto, []string{notice}},
+		{"id|note\nFW1|x\nFW2|\"y\"", QuotesAuto, []string{notice}},
+		{"id\nFW1\n\"y\"\n", QuotesAuto, []string{notice}},
+		{"id\tnote\nFW1\t24\"\n", QuotesAuto, nil},
+		{"id,note\nFW1,\"y\"\n", QuotesAuto, nil},
+		{"id\tnote\nFW1\t\"y\"\n", QuotesCSV, nil},
+		{"id\tnote\nFW1\t\"y\"\n", QuotesNone, nil},
+	} {
+		var notices []string
+		readRecords(t, test.text, Options{KeyTemplate: "${id}", Quotes: test.quotes, OnNotice: func(message string) { notices = append(notices, message) }})
+		require.Equal(t, test.expected, notices, "%.40q", test.text)
+	}
+}
+
+// TestUnquotedTableIsReadExactlyOrReported covers the output of tools that never quote a field.
+func TestUnquotedTableIsReadExactlyOrReported(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cell := rapid.SampledFrom([]string{"", "a", `"`, `""`, `"a`, `a"`, `"a"`, `a"a`})
+		names := []string{"id", "note", "depot"}[:rapid.IntRange(1, 3).Draw(t, "column count")]
+		delimiter := rapid.SampledFrom([]string{"\t", "|"}).Draw(t, "delimiter")
+		text := strings.Join(names, delimiter) + "\n"
+		for _, row := range rapid.SliceOfN(rapid.SliceOfN(cell, len(names), len(names)), 1, 4).Draw(t, "rows") {
+			text += strings.Join(row, delimiter) + "\n"
+		}
+		expected, err := readEntries(strings.NewReader(text), Options{KeyTemplate: "${id}", Quotes: QuotesNone})
+		if err != nil {
+			return
+		}
+		var notice string
+		actual, err := readEntries(strings.NewReader(text), Options{KeyTemplate: "${id}", OnNotice: func(message string) { notice = message }})
+		switch {
+		case err != nil:
+			require.Contains(t, notice+err.Error(), "--quotes none")
+		case notice == "":
+			require.Equal(t, expected, actual)
+		}
+	})
 }

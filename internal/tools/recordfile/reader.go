@@ -66,7 +66,7 @@ type Options struct {
 	// IsStream says that the input's producer may pause or die. Complete records are then delivered during a
 	// pause, and a last CSV row without a line break is refused.
 	IsStream bool
-	// OnNotice, if set, is told which parts of the file are ignored.
+	// OnNotice, if set, is told which parts of the file are ignored, including quotes that may be text.
 	OnNotice func(message string)
 
 	template *keyTemplate
@@ -188,14 +188,14 @@ func splitInput(ctx context.Context, source io.Reader, options Options, submit f
 	case options.Format != CSV && content[0] == '[':
 		return splitJSONArray(io.MultiReader(bytes.NewReader(start), input), &options, submit)
 	case options.Format == JSONLines || options.Format == "" && content[0] == '{':
-		return splitRecords(input, start, isAtEnd, 1, jsonLinesSyntax{&options}, submit)
+		return splitRecords(input, start, isAtEnd, 1, jsonLinesSyntax{&options}, func([]byte, int64) {}, submit)
 	}
 	layout, headerBytes, err := findCSVHeader(start, hasSwappedLineBreaks, &options)
 	if err != nil {
 		return err
 	}
 	layout.reportIgnored(options.OnNotice)
-	return splitRecords(input, start[headerBytes:], isAtEnd, layout.firstRowLine, layout, submit)
+	return splitRecords(input, start[headerBytes:], isAtEnd, layout.firstRowLine, layout, layout.newQuoteReporter(options.OnNotice), submit)
 }
 
 // isLayoutDecided reports whether start shows the format, the line ending and the CSV header, whatever follows it.
@@ -231,8 +231,9 @@ func readChunk(input io.Reader, pending []byte) (_ []byte, isAtEnd bool, _ error
 	return buffer.Bytes(), false, err
 }
 
-// splitRecords splits pending, which starts on line, and the rest of input.
-func splitRecords(input io.Reader, pending []byte, isAtEnd bool, line int64, records syntax, submit func(func() ([]Entry, error)) bool) (err error) {
+// splitRecords splits pending, which starts on line, and the rest of input. onChunk receives the chunks in order.
+func splitRecords(input io.Reader, pending []byte, isAtEnd bool, line int64, records syntax, onChunk func(chunk []byte, firstLine int64),
+	submit func(func() ([]Entry, error)) bool) (err error) {
 	for err == nil {
 		length := len(pending)
 		if !isAtEnd {
@@ -243,6 +244,7 @@ func splitRecords(input io.Reader, pending []byte, isAtEnd bool, line int64, rec
 		}
 		chunk, firstLine := pending[:length], line
 		line += countLines(chunk)
+		onChunk(chunk, firstLine)
 		if length > 0 && !submit(func() ([]Entry, error) { return records.parseChunk(chunk, firstLine) }) || isAtEnd {
 			return nil
 		}
