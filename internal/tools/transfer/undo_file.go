@@ -159,7 +159,15 @@ func ExplainExpiredStart(err error) error {
 
 // CheckDeletionContinuation refuses to continue the deletion of prefix in continued at the roots of current,
 // if keys have been stored there in between: that is a deletion of other keys, and one undo would restore both.
+// It also refuses if an undo cannot use the roots of continued. A diff is no proof of that, since it also accepts a held root.
 func CheckDeletionContinuation(ctx context.Context, store *client.Client, continued, current *UndoFile, prefix []byte) error {
+	preview, err := store.PreviewOperation(ctx, client.OperationOptions{Start: continued.ListCursors()})
+	if err == nil {
+		_, err = preview.StartSteps(ctx, [][]byte{prefix})
+	}
+	if err != nil {
+		return ExplainExpiredStart(err)
+	}
 	return ExplainExpiredStart(visitConcurrently(ctx, continued.Shards, maxConcurrentShards, func(ctx context.Context, index int, start ShardCursor) error {
 		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: current.Shards[index].Cursor, Prefixes: [][]byte{prefix}}
 		return store.Diff(ctx, diff, func(page client.Page) error {
