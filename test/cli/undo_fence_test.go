@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,7 +72,7 @@ func TestLaterCommandExcludesStepsThatAProxyDeliversLate(t *testing.T) {
 		arguments     []string
 		expectedValue string
 	}{
-		"undo":   {[]string{"undo", "undo", "--force"}, ""},
+		"undo":   {[]string{"undo", "copy", "--force"}, ""},
 		"del":    {[]string{"del", "--prefix=bulk/", "--force"}, ""},
 		"import": {[]string{"import", "later.csv"}, "later"},
 	} {
@@ -82,7 +83,10 @@ func TestLaterCommandExcludesStepsThatAProxyDeliversLate(t *testing.T) {
 			const proxyDelay = 2 * time.Second
 			s.cluster.Network.SetDelay(localcluster.Clients, proxyDelay)
 			time.Sleep(500 * time.Millisecond) // The import sends its next step every 50 ms.
-			process.stopProcess(os.Kill)
+			// After a kill, the end of the connection would follow the step and usually cancel it.
+			require.NoError(t, process.command.Process.Signal(syscall.SIGSTOP))
+			defer process.stopProcess(os.Kill)
+			s.writeFile("copy", s.readFile("undo"))
 			s.cluster.Network.Heal() // The bytes in the proxy keep their delay.
 			s.runCommand(test.arguments...)
 			expected := s.runCommand("scan")
