@@ -115,3 +115,12 @@ func TestBulkCommandsCoverManyShardsAfterALeaderDies(t *testing.T) {
 	require.Equal(t, 5000, s.runUndo("redo"))
 	require.Zero(t, s.countKeys("purge/"))
 }
+
+func TestUndoRefusesConcatenatedFiles(t *testing.T) {
+	s := newDeletedQueueShell(t)
+	s.runCommand("import", "bulk.csv", "--undo-file=second")
+	s.withStdin(s.readFile("second")+s.readFile("undo")).expectError(exitUsage, "several undo files", "undo", "-", "--force")
+	require.Equal(t, bulkKeyCount, s.countKeys(""))
+	// A power loss can truncate the last line, which is not synced.
+	require.Equal(t, 2, s.runUndo(s.writeFile("undo", strings.TrimSuffix(s.readFile("undo"), "true}\n"))))
+}

@@ -77,6 +77,11 @@ func ReadUndoFile(input io.Reader) (*UndoFile, error) {
 		return nil, apierror.New(apierror.InvalidArgument, `expected an "operation_id" in an undo file of version %d`, undoFileVersion)
 	}
 	file.isFinished = decoder.More()
+	for next := (UndoFile{}); file.HasOperation() && decoder.Decode(&next) == nil; {
+		if len(next.Shards) > 0 {
+			return nil, apierror.New(apierror.InvalidArgument, "the input has several undo files, expected one; undo them one by one, the last command first")
+		}
+	}
 	return &file, nil
 }
 
