@@ -12,7 +12,7 @@ var (
 	pathFlagPattern = regexp.MustCompile(`(^|-)(dir|file|binary)$|^(cacert|cert|key|history|roots|until)$`)
 	// pathUsagePattern matches the usage line of each command whose arguments are paths.
 	pathUsagePattern = regexp.MustCompile(`\b(FILE|DIR)\b`)
-	urlSchemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.-]+):/`)
+	urlSchemePattern = regexp.MustCompile(`^([A-Za-z][A-Za-z0-9+.:-]+):/`)
 )
 
 // validatePaths refuses a URL in place of a path, which the filesystem would take as a directory named after the scheme.

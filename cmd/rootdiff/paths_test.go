@@ -26,7 +26,7 @@ func TestURLInPlaceOfAPathIsRefused(t *testing.T) {
 		"serve --data-dir=URL", "serve --marker-dir=URL", "dev --data-dir=URL", "cert create-ca --dir=URL", "cert revoke URL",
 		"get a --cacert=URL", "get a --cert=URL", "get a --key=URL", "get a --token-file=URL",
 	} {
-		for _, url := range []string{"s3://user:secret@backups/monday", "file:///backups", "file:/backups", "HTTPS://example.com/a"} {
+		for _, url := range []string{"s3://user:secret@backups/monday", "file:///backups", "file:/backups", "HTTPS://example.com/a", "s3:https://example.com/a"} {
 			err := executeCommand(strings.Fields(strings.Replace(commandLine, "URL", url, 1))...)
 			require.ErrorContains(t, err, "is a URL with the unsupported scheme", commandLine)
 			require.NotContains(t, err.Error(), "secret")
