@@ -1,7 +1,7 @@
 // Package knownbug marks the tests of open bugs as expected failures.
 //
 // Such a test does its set-up with the ordinary assertions, so that a broken set-up fails it. It then checks the
-// promised result, and passes the outcome of that check to this package. The README lists each bug with its test.
+// promised result, and passes the outcome of that check to this package. docs/known-issues.md lists each bug, and docs/guarantees.md each limit.
 package knownbug
 
 import "testing"
@@ -10,7 +10,7 @@ import "testing"
 func ExpectFailure(t testing.TB, bugID string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Errorf("known bug %s did not show: assert the promised result, and remove the bug from the README's known issues", bugID)
+		t.Errorf("known bug %s did not show: assert the promised result, and remove the bug from docs/known-issues.md", bugID)
 		return
 	}
 	t.Logf("expected failure, known bug %s: %v", bugID, violation)
