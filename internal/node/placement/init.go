@@ -215,7 +215,8 @@ func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
 		return fmt.Sprintf("waiting for leaders: %d of %d shards have none", leaderlessCount, len(state.Shards))
 	}
 	expected := min(planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount))), limitMetadataVoters(state))
-	if actual := len(groups[multiraft.MetadataGroup].leader.GetCaughtUp()); actual < expected {
+	metadata := groups[multiraft.MetadataGroup]
+	if actual := min(len(metadata.leader.GetCaughtUp()), metadata.countVoters()); actual < expected {
 		return fmt.Sprintf("waiting for the metadata group: %d of %d voters are current", actual, expected)
 	}
 	return ""

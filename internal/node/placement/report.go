@@ -222,6 +222,14 @@ func (o groupObservation) isCurrent(id uint32) bool {
 	return slices.Contains(o.leader.GetCaughtUp(), id) && slices.Contains(o.servingIDs, id)
 }
 
+// countVoters returns the size of the smaller set of a joint configuration, since a quorum needs a majority of that too.
+func (o groupObservation) countVoters() int {
+	if count := len(o.leader.GetOutgoingVoters()); count > 0 {
+		return min(count, len(o.leader.Voters))
+	}
+	return len(o.leader.GetVoters())
+}
+
 func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
 	observations := map[multiraft.GroupID]groupObservation{}
 	for id, report := range reports {

@@ -114,7 +114,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		Metadata: buildGroupStatus(state.Metadata, observations[multiraft.MetadataGroup], reports),
 	}
 	response.Metadata.Shard = 0
-	voterCount, requiredCount := len(observations[multiraft.MetadataGroup].leader.GetVoters()), countRequiredVoters(state, reports)
+	voterCount, requiredCount := observations[multiraft.MetadataGroup].countVoters(), countRequiredVoters(state, reports)
 	if response.Metadata.Leader != 0 && voterCount < requiredCount {
 		response.Metadata.Problems = append(response.Metadata.Problems, fmt.Sprintf("only %d of %d voters", voterCount, requiredCount))
 	}
