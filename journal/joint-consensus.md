@@ -60,5 +60,5 @@ Before the change, a sample of every fifth step failed for 21 pairs of move and 
 - A move takes four configuration entries instead of three: addition, entry into the joint configuration, exit, removal. Writes pause for one commit at each.
 - Readiness and the metrics of stalled replicas leave learners out, or a new node would be unready and page during its first copies.
 - A target serves no reads during its copy, and counts toward its node's limit of incoming moves for that long.
-- If a source fails while two moves of one shard overlap, its vote may go to the other move's target. Should it return at once, two voters can share a zone until the moves end.
+- A failed or wiped voter's vote [waits for a learner that keeps the spread](bugs/vote-passes-to-another-zone.md) over zones and machines. Only that step needs the zones.
 - Of five replicas with two wiped, the first to return stays a learner until the second is current or replaced.

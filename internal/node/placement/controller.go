@@ -9,6 +9,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 )
 
 const (
@@ -126,6 +127,16 @@ func (l *leader) runController() {
 func describeMember(record *peerpb.NodeRecord) planner.Node {
 	host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
 	return planner.Node{ID: record.Node.Id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive}
+}
+
+// GetLocation returns the zone and the host of a node, which are empty if it is unknown. It takes no lock.
+func (a *Agent) GetLocation(nodeID uint32) membership.Location {
+	record := getNode(a.getState(), nodeID)
+	if record == nil {
+		return membership.Location{}
+	}
+	node := describeMember(record)
+	return membership.Location{Zone: node.Zone, Host: node.Host}
 }
 
 func limitMetadataVoters(state *peerpb.ClusterState) int {

@@ -128,10 +128,4 @@ func readConfigurations(decoder *wire.Decoder) []*configuration {
 	return list
 }
 
-func listNodes(ids []ReplicaID) []NodeID {
-	var nodes []NodeID
-	for _, id := range ids {
-		nodes = append(nodes, id.GetNodeID())
-	}
-	return nodes
-}
+func listNodes(ids []ReplicaID) []NodeID { return membership.ListNodes(ids) }

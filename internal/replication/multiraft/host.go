@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
@@ -56,6 +57,8 @@ type Config struct {
 	// TrustSoleVoter says that writes are promised to one disk only, as in a cluster with one replica per shard. The first
 	// of two voters then continues without the second in any group; see sole_voter.go.
 	TrustSoleVoter bool
+	// GetLocation may be nil if no two nodes fail together, and must not block.
+	GetLocation func(NodeID) membership.Location
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.

@@ -64,6 +64,7 @@ func (r *replica) executeStep(step membership.Step) bool {
 func (r *replica) getMembershipView(desired []NodeID) *membership.View {
 	view := &membership.View{
 		Configuration: &r.configuration.Configuration, Leader: r.id, Desired: desired, Statuses: make([]membership.Status, len(r.configuration.Members)),
+		GetLocation: r.worker.host.config.GetLocation,
 	}
 	for index, id := range view.Members {
 		if id == r.id {

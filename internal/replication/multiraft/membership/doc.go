@@ -5,7 +5,9 @@
 //
 //   - No configuration between two sets of voters fails on a loss that both sets survive. A vote therefore passes from one
 //     replica to another in a joint configuration, and an odd number of voters never becomes even, unless one of them has
-//     lost its log or the desired number is even. The package needs no knowledge of zones or machines for that.
+//     lost its log or the desired number is even.
+//   - Only the vote of a failed or wiped voter passes before the others. No zone or machine then gets a greater share of the
+//     votes than it has before or after the move.
 //   - A working voter keeps its vote until every desired node is current and has all history.
 //   - A replica that exists leaves in two steps: it becomes a learner, and a later entry removes it. A replica applies a
 //     configuration once it knows it to be committed, so it may need the former voter's vote until then.

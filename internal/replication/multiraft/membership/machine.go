@@ -44,7 +44,7 @@ func (m *Machine) ComputeStep(v *View) Step {
 	case state == Joint:
 		step = v.leaveJoint()
 	case state == Even && len(v.Voters) < len(v.Desired):
-		step = v.promoteLearner()
+		step = v.promoteLearner(v.Voters)
 	case state == Even:
 		step = v.demoteVoter()
 	case state == Copying:
@@ -111,12 +111,14 @@ func (v *View) proposeVoters(voters []ReplicaID) Step {
 	return Step{Propose, v.replaceVoters(voters)}
 }
 
-func (v *View) promoteLearner() Step {
-	learners := v.listPromotableLearners()
-	if len(learners) == 0 {
-		return Step{}
+// promoteLearner adds a learner to voters. The target of a move does not qualify if its source votes in the same zone or on the same machine.
+func (v *View) promoteLearner(voters []ReplicaID) Step {
+	for _, id := range v.listPromotableLearners() {
+		if next := append(slices.Clip(voters), id); v.keepsSpread(next, id) {
+			return v.proposeVoters(next)
+		}
 	}
-	return v.proposeVoters(append(slices.Clip(v.Voters), learners[0]))
+	return Step{}
 }
 
 // demoteVoter completes the change that has added the latest voter, or reverts it if that voter is not complete.
@@ -149,8 +151,11 @@ func (v *View) transferVotes() Step {
 		return v.proposeVoters(slices.Concat(v.Voters, learners))
 	case isReady:
 		return v.proposeVoters(voters)
-	case len(failed) > 0 && len(learners) > 0:
-		return v.proposeVoters(append(removeID(v.Voters, failed[0]), learners[0]))
+	}
+	for _, source := range failed {
+		if step := v.promoteLearner(removeID(v.Voters, source)); step.Action != Wait {
+			return step
+		}
 	}
 	return Step{}
 }

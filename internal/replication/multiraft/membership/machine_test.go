@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
@@ -125,6 +126,9 @@ func TestMoveSurvivesEveryLossThatBothEndsSurvive(t *testing.T) {
 func TestGroupReachesItsDesiredNodesAfterAnyFaults(t *testing.T) {
 	for seed := range uint64(1000) {
 		m := newModel(t, seed)
+		m.GetLocation = func(node NodeID) Location {
+			return Location{Zone: fmt.Sprint(uint64(node) % (1 + seed%4)), Host: fmt.Sprint(node / 2)}
+		}
 		m.runFaults()
 		m.runUntilStable(func() Status { return healthyStatus })
 		require.ElementsMatch(t, m.Members, m.Voters)
@@ -176,4 +180,34 @@ func TestOneLearnerDoesNotMakeTheVotersEven(t *testing.T) {
 	}
 	view.Statuses[4].Health = Failed
 	require.Equal(t, Step{}, new(Machine).ComputeStep(view))
+}
+
+// Node 3 moves to node 6, and node 2 to node 5. Nodes whose IDs differ by 3 share a zone or a machine.
+func TestVoteOfAFailedSourceDoesNotPassToTheTargetOfAnotherMove(t *testing.T) {
+	for _, getLocation := range []func(NodeID) Location{
+		func(node NodeID) Location { return Location{Zone: fmt.Sprint(node % 3), Host: fmt.Sprint(node)} },
+		func(node NodeID) Location { return Location{Host: fmt.Sprint(node % 3)} },
+	} {
+		view := &View{
+			Configuration: &Configuration{Members: []ReplicaID{1, 2, 3, 5, 6}, Voters: []ReplicaID{1, 2, 3}},
+			Leader:        1, Desired: []NodeID{1, 5, 6}, Statuses: slices.Repeat([]Status{healthyStatus}, 5), GetLocation: getLocation,
+		}
+		view.Statuses[2], view.Statuses[4] = Status{Health: Failed}, Status{Health: Lagging}
+		require.Equal(t, Step{}, new(Machine).ComputeStep(view))
+		view.Statuses[4] = Status{Health: Current, IsReplicating: true, HasConfiguration: true}
+		require.Equal(t, []ReplicaID{1, 2, 6}, new(Machine).ComputeStep(view).Next.Voters)
+	}
+}
+
+// Node 3 was wiped while node 2 moves to node 5, in the same zone.
+func TestVoteOfAWipedReplicaDoesNotPassToTheTargetOfAMove(t *testing.T) {
+	view := &View{
+		Configuration: &Configuration{Members: []ReplicaID{1, 2, 5, 3}, Voters: []ReplicaID{1, 2}},
+		Leader:        1, Desired: []NodeID{1, 3, 5}, Statuses: slices.Repeat([]Status{healthyStatus}, 4),
+		GetLocation: func(node NodeID) Location { return Location{Zone: fmt.Sprint(node % 3), Host: fmt.Sprint(node)} },
+	}
+	view.Statuses[3] = Status{Health: Lagging}
+	require.Equal(t, Step{}, new(Machine).ComputeStep(view))
+	view.Statuses[3] = Status{Health: Current, IsReplicating: true, HasConfiguration: true}
+	require.Equal(t, []ReplicaID{1, 2, 3}, new(Machine).ComputeStep(view).Next.Voters)
 }

@@ -21,3 +21,12 @@ func (id ReplicaID) GetNodeID() NodeID { return NodeID(id) & MaxNodeID }
 
 // IsValid excludes the IDs that Raft reserves: zero, and those with the top bit set.
 func (id ReplicaID) IsValid() bool { return id.GetNodeID() != 0 && id <= math.MaxInt64 }
+
+// ListNodes returns the node of each of ids.
+func ListNodes(ids []ReplicaID) []NodeID {
+	var nodes []NodeID
+	for _, id := range ids {
+		nodes = append(nodes, id.GetNodeID())
+	}
+	return nodes
+}

@@ -38,6 +38,8 @@ type View struct {
 	Desired []NodeID
 	// Statuses is indexed like Members.
 	Statuses []Status
+	// GetLocation may be nil if no two nodes fail together.
+	GetLocation func(NodeID) Location
 }
 
 // State is the phase of a group's membership. It follows from the configuration and the desired nodes, so it survives a
