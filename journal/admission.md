@@ -145,3 +145,27 @@ which even a few writes get a batch window.
 - A replica sees all streams of a gateway as one consumer. They share their gateway equally, but together get the share of one Go client.
 - With all displays on HTTP at 300,000 writes/s, one run failed with an apply p99 of 2.4 s. Its processors waited 236 s for the host in 35 s. A later run at 200,000/s passed.
   At a fifth of the scale, HTTP displays were as late as Go consumers (573 and 549 ms on a busy machine), and the gateway took about 3% of a node's CPU.
+
+## The resulting rules
+
+The figures are those of commit `8e7ec58`.
+
+A node has one overload signal, its **queueing delay** (`rootdiff_queueing_delay_seconds`): how much longer commits, log syncs and applies take than
+their minimum of the last 10 to 20 s. Distance and slow hardware do not raise it, and it works on a node that leads nothing. Up to 3 ms a node counts as
+idle, and from 28 ms as fully loaded. The rules are the same at every cluster size. Work yields in this order, and replication never does:
+
+| Work | Rule |
+|---|---|
+| Merges and repairs | Sleep for up to three times their work while the node is loaded or long diffs wait, unless their backlog is urgent |
+| Long diffs, snapshots and scans | Get 3/4 of the cores, halved for each further 3 ms, and at least half a core. Consumers share them by time, and so do the streams that a gateway encodes |
+| Live diffs, frames, roots and entries | Are batched for longer, as below |
+| Writes | A Go client keeps a sixth of their timeout in flight per node, from 150 to 400 ms and 150 ms in a bulk load, and holds the rest. A shard refuses further ones while its oldest has waited for 500 ms, and write-backs from 250 ms. It also slows them while flushes or merges are behind |
+
+Entries, roots and frames have a high fixed cost, so each kind has a budget of 4,000 a second per node, which shrinks as the delay grows.
+From a delay of 20 ms on, the longest intervals grow in proportion to it. From a batch window of 40 ms on, a Go client sends its gets with its writes.
+
+| Interval | Quiet | Busy | Short of CPU or disk |
+|---|--:|--:|--:|
+| Batch window of a shard | 0 | 20 ms | up to 80 ms |
+| Between two roots of a shard | 0 | 25–60 ms | up to 240 ms |
+| Between two frames or pushes of a subscriber | near 0 | 100 ms | up to 230 ms |

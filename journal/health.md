@@ -122,3 +122,31 @@ and no election.
 
 A node with a fifth of its CPU cannot carry its load in the four seconds before the verdict, so its queues grow. At a tenth of the scale, the three gaps were 464, 891 and 316 ms, and the
 tails 42, 77 and 56 ms against a steady 38.
+
+## The resulting thresholds
+
+The figures are those of commit `8e7ec58`.
+
+Each node measures the longest delay of seven resources in every second, counting calls that have not returned, and exchanges the figures with its
+shard peers in their heartbeats. It is **unhealthy** if, in four of the last five seconds, one exceeded its floor plus a multiple of the median peer's.
+So a single stall, a uniformly slow cluster and a node without peers give no verdict.
+
+| Resource | Includes | Floor | Multiple |
+|---|---|--:|--:|
+| Process | Pauses, and a lack of CPU or memory; a Raft worker that is blocked | 100 ms | 3 |
+| Files | Opening and reading any file; waiting for a free descriptor | 250 ms | 3 |
+| Log | Writing and syncing the log and its marker; waiting for disk space | 30 ms | 12 |
+| Apply | Locks, tree reads, and flushes that are too far behind | 250 ms | 12 |
+| Network | The round trip above its minimum to most peers: loss, congestion, one-way links. Also the time for which entries to this node, or the handshake of their connection, wait for a retransmission, as reported by most of the leaders that it follows, and at least two. Each must have another link that carries large messages without a stall, or hear another peer and have no other stalled link | 50 ms | 3 |
+| Writes | Writing, syncing, renaming and removing any file, as in a flush. A node syncs one byte of the file `PROBE` every 5 s, which covers an idle disk, and exits if that gives `EROFS` or `EIO` | 900 ms | 12 |
+| Connections | Refusing gRPC connections at their limit | None | 3 |
+
+While no peer has a figure for a resource, its floor is at least 250 ms. A pause lengthens any call, so a delay must also exceed the floor plus the Process delay that the node and its median peer both report. Log, Apply and Writes are queues, whose delays differ severalfold between equal machines near saturation.
+
+An unhealthy node hands its leaderships to healthy voters, without the metadata group, and refuses requests for shards that it does not lead. Once it
+leads none, Go clients treat it as down. It loses its relay role, and its subscribers move without a gap. It keeps its replicas and votes, and fails `/readyz` and `status --check`. It returns 2 s after it
+was last slow. That time grows fourfold with each further verdict on the same resource, to 32 s, and ends early if a third of its peers are unhealthy too.
+It grows to 5 minutes if the handover may have hidden the fault: the resource is Process, Files, Network or Connections, and was slow for under 3 s after the verdict.
+
+Optional work cannot block replication. Log lines are dropped while their output is stalled, certificates reload on their own goroutine, and neither
+port nor the history files can take all descriptors.

@@ -45,3 +45,10 @@ such as a node that does not know a token yet. So:
 - The session for write-backs and the main one wait for each other's fences. Blocking `PutAsync` until the other session was settled would have been less code, but one unavailable
   shard would then have stopped the caller.
 - A `check` without a condition needs only `write`, which protects released clients.
+
+## Disk and memory per key
+
+The figures are those of commit `8e7ec58`.
+
+A key costs about 44 bytes of disk (twice that with a copy) and 1.6 bytes of memory per replica, for 10 to 14 minutes. The indexes of a node take at most a
+tenth of `--memory-limit`; beyond that a write reads one block of each run that has none in memory. Once the records that are in no run take another tenth, a replica writes them to a run at 512 records instead of 4,096. Every read and the scrub verify the checksums, and a damaged run is replaced.

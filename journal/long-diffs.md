@@ -55,3 +55,20 @@ The slow restarts were not explained. In the 3.7 s run the node's live heap was 
 
 - A value costs one block read: 2.9 GB are read from the page cache for 132 MB of values.
 - On a small shard whose keys all changed, the two edges hold more entries than the tree diff.
+
+## The sources of a diff
+
+The figures are those of commit `8e7ec58`.
+
+A diff is a merge of sorted sources: the runs between its two roots, and then the segments that are not merged yet. A snapshot adds the base run. If its root
+is older than the base, it applies the undo runs back to that root. A diff reads a run's versions only if it starts or ends within that run, and a block
+of values only if it delivers or compares one of them.
+
+A run has one entry per key, however often the key was written, and the number of runs grows with the logarithm of the writes. The work of a diff
+is at most that number times the keys that were written, including keys that reverted or were deleted again. In the run where it starts, it skips the groups
+without a later version, such as those of a bulk load.
+
+Among more than 64 unmerged segments, among those with more changes than the shard has keys, and without runs, a diff merges the change sets up to the next checkpoint, the tree diff from there to the last checkpoint, and the remaining
+change sets. A tree has no depth for a deleted key, so from format version 3 a diff that starts before a write-back's delete reads change sets throughout. The tree diffs of shards with up to 4,096 keys are cached. Recent change sets and their new values are read from memory.
+
+Each page seeks to its first key in every source, so it needs no state from the previous page, and key ranges can be read in parallel.

@@ -152,3 +152,30 @@ The cluster was ready in 5.0 and 5.6 s (before: 4.6 and 4.8 s), and the zone was
 - The token gossip of a node without a leader is not paced. It spreads evenly over all nodes.
 - Balance ignores shard sizes and differences between machines.
 - The limit on moves counts moves, not bytes.
+
+## The resulting limits of balancing and heartbeats
+
+The figures are those of commit `8e7ec58`.
+
+A relay loses its role when it reports itself unhealthy, or after 3 s of silence. A slow or new leader can silence a healthy node, so
+a relay or a move's target keeps its role until 3.5 s plus four retry intervals (19.5 s at 1,000 nodes) after the election, and after half the nodes were last silent.
+A target whose heartbeats are forwarded may be silent for 5.25 s longer. The repair grace starts again whenever the leader misses both its own heartbeat and those of half the nodes.
+
+A shard's weight is 1, plus whatever its write rate exceeds three times the mean by, in units of the mean. Leaders follow the rate of
+the last 10 seconds or so. Replicas follow the lowest rate of the last five minutes, against the peak of the current mean, which falls only over minutes, so neither a burst nor the end of a bulk load copies data. Balance ignores the
+size of disks, except that a node with less than 5% free, or less than twice its disk reserve, receives no replicas.
+
+At most 64 moves run at once, and at most 8 toward one node. Drains get three quarters of that, and moves for zones, hosts and balance half, so repairs always have room. At most 16 leaders
+change per round for balance.
+
+Each node keeps one heartbeat call open. It sends a report about once a second and receives only the records that changed. A node
+rewrites its copy on disk at once if a change concerns it, and otherwise within 30 seconds.
+
+The call goes to a ranked list of **parents**. The next is asked too while all before it have failed, or have had no heartbeat recorded for 1.75 s. It is dropped when a better one recovers.
+
+| Rank | Parent | Skipped by |
+|---|---|---|
+| 1–3 | The **forwarders**: the first three nodes of the node's block of 32 IDs that are neither metadata voters nor relays. They pass the reports on in batches | Voters, relays, and nodes that have forwarded a request in the last 5 s |
+| Then | The leader, the other voters, one other member, the `--join` nodes | A node with three forwarders, while one of them answers. So a slow leader gets no new connections |
+
+Calls to parents that have not confirmed share one backoff. Its limit, the **retry interval**, is 4 ms per node, from 0.2 to 4 s. A connection that is merely late stays open until it has been silent for 5 s.

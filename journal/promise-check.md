@@ -540,3 +540,80 @@ Four verdicts on one resource still give 128 s, which the manual documents and t
 Independent faults that overlap on one machine, failed syncs, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.
 The Go client drops doorbells that do not advance, and the gateway uses it, so `doorbell_order` tests what a consumer sees and not the relay's own filter. The validators of no-ops, proofs and write-backs have
 invalid histories as tests, but no planted bugs. Heartbeats through HTTP are not validated.
+
+## Summary of the runs up to `8e7ec58`
+
+These runs predate the watchers of all shards, the undoing of directory changes, failed syncs, `packet_loss` and the overlapping kinds.
+
+**No run lost an acknowledged write or returned a wrong answer. One of the 39 runs missed a time bound, and so did some shards that the checker did not watch.**
+The local runs shared one machine of 32 cores, six at a time at about 85% CPU. The others used virtual machines of 8 cores, whose speeds vary by up to a factor of 2.
+After a power loss the processes start with an empty page cache, and convergence counts from their start.
+
+| Run | Checked | Slowest convergence | Missed |
+|---|---|--:|---|
+| 26 local clusters for 130 s each: 23 with `-small-limits`, 9 of them also with `-large-cluster`, and 3 with 5 replicas | 487 faults of all 36 kinds, 6,055,249 writes, 663,687 roots, 42,558 diffs, 9,318 scans, 4,956 held diffs, 3,845 reconciliations | 1.00 s | `cluster_recovers` once. Its cause is fixed, and the seed then passed |
+| `--endpoints`, three rolling upgrades from 0.1.0 with kills, a pause, an emptied disk and a reboot of all. One used that release's checker and client | 806,984 writes, 105,577 roots, 7,261 diffs | 0.48 s | None |
+| `--shared` beside `bench real-size` on two aged shards, with such faults: 28 hours on 300,000 records, and 3 hours on 1.5 million with an upgrade | 235,674 writes. The benchmark verified 189,901 diffs, and 12 diffs of the old history were identical before and after the faults | 0.63 s | None |
+| `--endpoints`, six clusters on the same 5 machines: partitions with power losses behind them, pauses, packet loss, an emptied disk, and three power losses of all | 762,274 writes, 133,461 roots, 6,769 diffs | 1.41 s | None |
+| `--shared` on 8 of 512 shards, on 8 machines beside `bench peak` at 300,000 writes/s, with 5 million records and 3,000 consumers: power loss of one, a partition, power loss of all. One run with TLS and one without | 330,163 writes and 2,019 diffs. The benchmark verified 20,040 of 21,920 shard copies, and no write failed | 1.59 and 1.42 s | None |
+
+**After those two power losses at peak load, 11 and 51 of the 512 shards missed the 2 s.** A watcher of all shards had half of them after 1.3 and 1.0 s, and the last after 2.6 and 2.5 s. The checked shards are the first to be opened.
+
+The longest takeover in a group was 2.1 s. Each of 71 stalling nodes lost its work within 10 s. The review and the analyses are model-labelled. The journal has every run and failure, on one machine and on several.
+
+## The workload and the faults at `8e7ec58`
+
+| Client | What it does |
+|---|---|
+| One pipelined writer per shard | Puts, deletes, batches, recurring and empty values, and a compare-and-swap chain, on 800 small and 64 large (48 KiB) keys |
+| Three contending clients per shard | Reads, conditional writes and batches on three keys. Short timeouts leave some outcomes unknown |
+| One idempotent writer per shard | Retries each write or batch with its idempotency key, through any client or any node's HTTP API, and repeats earlier ones, some with another value |
+| A proof reader | Reads the pipelined writers' keys with proofs |
+| A scanner | Scans the pipelined writers' keys across all shards, with `after_key`, limits and keys only. One scan in three uses HTTP |
+| A write-back loop | Answers each change of a key by writing that key, until `write_loop` |
+| Four watchers | Record doorbells. One restarts from its cursors every few seconds. Another does so through HTTP, and disconnects while writes are paused |
+| Four watchers of all shards | One per protocol: the Go client, HTTP, gRPC, and a relay's unfiltered frames. Each stays with its node until the stream ends or is silent for 1 s. Four more connect at each healing |
+| Three diff readers | Diff from roots of all ages, as cursors and bare roots, with prefixes, keys only and old values. They abandon diffs between pages and resume them on other clients. One diff in five uses HTTP |
+| Four followers | Crash before or after storing a batch, mostly in the middle of a diff, and stay offline for up to 4 s. One uses HTTP, and moves to another node every few seconds |
+| Three returning followers | Start together every few seconds from the same cursors, which are 6 s old |
+| A group of three members | Swap cursors in one store, while they are killed, paused and partitioned in turn |
+| A group with stored cursors | Applies batches to one copy without a fence. One member is always paused with a batch, until after the last write |
+| A held consumer | Stops after 3 s, and keeps diffing from its last cursors |
+| A reconciler | Damages a copy, reconciles it, sometimes with an interruption, and continues with a diff |
+| Up to four stalled subscribers | Open a watch and a follow stream at the start, and stop reading |
+
+Each kind comes once per shuffled round, after the cluster has recovered from the previous one; the last four overlap several faults. A round takes about 270 s. The report lists the kinds that the run injected and
+those that it did not.
+
+| Fault | What happens |
+|---|---|
+| `kill`, `pause`, `graceful_restart` | SIGKILL to a minority; SIGSTOP or SIGTERM to one node |
+| `reboot` | A node loses its sync marker, and is killed again while it recovers |
+| `planned_reboot` | A node is stopped by a signal while a shard peer is dead, and loses its sync marker. Its witnesses confirm its disk |
+| `cluster_restart`, `cluster_reboot` | All nodes are killed, and keep or lose their markers |
+| `interrupted_recovery` | The same, and then any nodes are killed again, four times, while they elect leaders and replay |
+| `power_loss`, `cluster_power_loss` | One node or all lose their markers, unsynced writes, and unsynced creations, renames and removals. Needs hooks |
+| `isolation`, `partition`, `one_way_partition` | A node is cut off from everyone; nodes are split while clients reach both sides; one direction is blocked |
+| `client_partition`, `delay` | Responses to clients are withheld; up to 600 ms is added |
+| `packet_loss` | On the links of any number of nodes, 1 to 30% of the transmissions stall the connection for 200 ms, as TCP's retransmissions do |
+| `old_disk` | A node restarts from a copy that is 1 to 2 s old, with or without its marker |
+| `old_disk_election` | The same, while the only other running replica of a shard has missed the writes since the copy |
+| `restored_stop` | After a planned reboot and further writes, the node restarts from the disk of that stop, beside only the replicas that missed them. One time in three, the first start reaches no witness and gets `confirm-disk` |
+| `empty_disk`, `damaged_segment`, `damaged_log` | A data directory is deleted; bits flip in up to four files |
+| `bit_rot` | Bits flip in up to eight history files on each of two running nodes (four with five replicas), whose scrubs must find them. The scrub runs every 3 s throughout |
+| `damaged_catalog` | All nodes are killed, and most of their catalogs are deleted, truncated or get a flipped bit. No node may log an error. Few catalogs exist without `-small-limits` |
+| `slow_sync` | The syncs of any number of nodes block for 0.6 to 5.5 s. Two times in three, a partition or a kill follows at once. Needs hooks |
+| `failed_sync`, `failed_flush` | On any number of nodes, one sync of any file, or of a shard's file, fails and drops its data. Those nodes must exit within 10 s. Needs hooks, and the second `-small-limits` |
+| `stalled_statfs` | The query for free disk space blocks on all nodes, which must stay ready. Needs hooks |
+| `stutter`, `frozen_disk`, `stalled_reads`, `stalled_flushes`, `no_descriptors` | One node is paused for 500 ms of every 520; its syncs block for 1.2 s of every 1.4; its reads block; the syncs of its history files block; it can open no file. Within 10 s it must lead and relay nothing, and `status` and `/readyz` must report it. All but the first need hooks, and the last three `-small-limits` |
+| `disk_full` | Any number of nodes have only their reserve of disk space, or none. One may restart meanwhile. Needs hooks |
+| `clock_jump` | Wall clocks move by 30 s to 30 days, either way. Needs hooks |
+| `add_node`, `drain_node`, `remove_node`, `replace_node` | Replicas move: to a new node, while a node is killed, off a live node, off a dead one |
+| `overlap` | During an isolation, partition, delay or packet loss: a kill, reboot, interrupted recovery, power loss, old disk, damaged segment, failed sync or full disk. Needs hooks |
+| `power_loss_in_repair`, `power_loss_in_move` | Any number of nodes lose power twice, after a node's files were damaged or while one drains. Needs hooks |
+| `repair_on_low_disks` | `power_loss_in_repair` while all nodes have only their reserve of disk space. Needs hooks |
+
+Network faults go through TCP proxies, which hold bytes back and deliver them later. They do not affect HTTP.
+
+At a power loss its syncs stop completing, and 100 ms later it undoes the unsynced writes to its files, some partly. It also undoes all or a random half of the
+creations, renames and removals of the last 30 s whose directory was not synced. What an earlier process left unsynced counts as durable. A clock jump offsets `time.Now` in that process only.

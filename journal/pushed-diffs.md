@@ -54,3 +54,13 @@ doorbell frames and about as many pushes per tick.
 - **Followers converged about 0.8 s later after a 7 s partition of 1,000 nodes** (1.9 to 2.9 s against 1.1 to 2.1 s, on a starved machine). The cause is inferred from the code. A follower that pulled
   had requests outstanding when the partition began, so it replaced the connection during the outage. One with pushes had none, but its cancellation left unacknowledged bytes
   on the connection, which was in TCP's backoff at healing. A subscription that ends as late or stale now probes its node with an empty diff.
+
+## When a follower returns to pages
+
+The figures are those of commit `8e7ec58`.
+
+| The node finds | The client finds |
+|---|---|
+| A diff above 256 KiB, or a read error | Four pushes of a shard waiting for the handler |
+| No quorum confirmation for 1.4 s | A subscription that stays 0.5 s behind a doorbell |
+| A message that was not sent within 0.5 s | A stale shard, or a minute without a push |

@@ -50,3 +50,24 @@ The log is scrubbed too, because an idle node keeps one file for months. Damage 
 - **The gap after a held root** is one change set, which can hold the whole shard, and the replay kept all its versions in memory. It is now published in steps of bounded size, at the unused
   generations between the two roots. Their clock alone would not hide the steps, because a hold covers a range of generations. So they are stored without a hash, and never listed. A step ends
   between two keys, which makes a second replay of the gap on top of it harmless.
+
+## Pacing, and retired files
+
+The figures are those of commit `8e7ec58`.
+
+On Linux the scrub reads history past the page cache, at a rate that completes each pass in half the period, and
+at least 2 MiB/s, with at most a minute between the starts of two passes that end early.
+
+A repair needs space for a second copy of the shard and
+about the CPU time of its retained writes. It continues after a restart, delays the freeing of expired history while the disk is not low, and a node runs four at a time, within `--repair-rate` (512 MiB/s). Below twice the
+disk reserve a repair deletes its output and starts again, alone.
+
+A peer that reports no damage may only not have read its files yet. When a snapshot without all history replaces a replica's files, they therefore move to `shards/NNNN.retired`.
+No client reads them, but the repairs of all replicas do, unless their roots had diverged. They are deleted once the node has all history again.
+
+A node also retires its files when it leaves a shard without a successor that has verified its copy, as after a cancelled move, or before format version 3. So does a node that has lost its log, which gets new replicas.
+From format version 3 on, such a node first flushes its published log entries. If its store is damaged or its disk is low, it reads their versions from the shard's nodes instead. If they cannot supply them, it flushes the entries into a new copy of its state once it has the space.
+Until then it keeps the entries, logs `keeping the log entries of a removed replica`, and gets no new replica of that shard.
+A node that has left the shard deletes its retired files once one of the shard's nodes has verified and sent all its files, within `--repair-rate`.
+
+Below twice the disk reserve, the node has an intact peer verify and send all its files, and then deletes the retired files, or those that a rebuild is replacing.

@@ -108,3 +108,22 @@ After these fixes, 5,000 schedules pass.
 The simulation cut the power with Pebble's `MemFS.CrashClone`, which draws its random numbers in the iteration order of a map. That did not matter while a log had one unsynced
 file. With a second, one seed gave several results. `cloneAfterPowerLoss` visits the files in sorted order and keeps 4 KiB blocks at random, as before. Unlike `CrashClone`,
 it does not model a file that was recreated without a sync of its directory.
+
+## The resulting batching rules
+
+The figures are those of commit `8e7ec58`.
+
+An idle node proposes a write at once. Under load it collects each shard's writes into one log entry per batch window.
+The window grows with the number of busy shards, up to 20 ms, and with queueing, up to 80 ms. While it is 5 ms or more:
+
+| Who | Does what |
+|---|---|
+| The Go client | Sends one message per node and window, at the time that the node names, and gets one answer |
+| A get | Is confirmed by its shard's next entry if one is queued, and otherwise waits up to a quarter of the window |
+| A follower | Applies entries together at each publish point, or at once for a read, behind the leaders' entries |
+| A leader | Sends no Raft heartbeat to a follower that acknowledges its entries |
+
+A single hot shard proposes about every 1.5 ms and does not wait for the previous entry. A shard with more than 1 MiB of queued writes proposes
+several entries in one window. A leader takes no more writes from a shard that has 4 MiB or 256 entries unapplied.
+
+Followers learn of a commit at once on a quiet node. On a busy one they do so for a publish point, and otherwise within 100 ms.

@@ -126,3 +126,17 @@ deletion of the marker directory. Of the remedies for a full disk, deleting a fi
 
 Importing 2.1 million skewed updates retained only 188 bytes per write, against 471 for uniform ones. An import puts far more writes into a root than live
 traffic does, so repeated keys probably merged. The manual uses the uniform figure.
+
+## How the Kubernetes manifest was tested
+
+A Kubernetes 1.34 API server accepted the manifest with strict validation, and without a warning under the `restricted` pod security profile. Three nodes ran with its
+arguments, as user 65532, each in its own network namespace and in a root directory with only the executable. They formed a cluster, answered both
+probes, and recovered from the loss of a marker. **No container engine has built the image, and no kubelet has run the pods.**
+
+The liveness probe allows a minute of silence, and `/livez` answers during a log replay and without a quorum. The volume is `ReadWriteOncePod`, because two processes must never use one data directory.
+
+## Name lookups
+
+The figures are those of commit `8e7ec58`.
+
+Every new connection looks up its host name. If that fails or takes over 0.1 s, nodes and Go clients use the name's previous addresses, unless the name no longer exists.

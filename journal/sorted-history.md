@@ -112,3 +112,35 @@ unmerged files, and two slots were too few. A store now counts as behind at 96 M
 
 With 64 shards on 512 MiB, shortening the retention made every store flush at once, because expiry needs a checkpoint. The flushes took the whole reserve, and a node then waited for space for good.
 Pacing those flushes would not have helped a shard whose live data exceeds the reserve, so the node now subtracts both amounts from its free space in advance.
+
+## When merges run, and what expiry frees
+
+The figures are those of commit `8e7ec58`.
+
+Merges follow the volume of writes, not the time. A store runs one at a time, and a node one per four processors, at least two. They yield to other work.
+Stores with six batches of segments waiting do not yield, and have twice as many slots in addition. A merge keeps its slot for the compaction that frees its segments. A merge starts only if the disk can hold its output; one of runs, only if the reserve stays free too; one of segments uses the reserve only while the node is below it already. It takes effect with the rename of one file: the base run, if it writes two.
+
+| Merge | Cause |
+|---|---|
+| Segments into a forward run | 12 segments or 16 MiB of values, besides the newest segment. Both vary at random by a third |
+| 8 forward runs into one | 10 of one level |
+| The base and the oldest forward runs into a new base and an undo run | Those forward runs are as large as the base and at least 32 MiB, and an eighth as much follows them |
+| 6 undo runs into one | 16 of one level, which a shard reaches once the retention period holds 16 writes per key |
+| Compaction of merged segments, to the nodes of their last checkpoint | They hold 4 times the size of those nodes (2.5 times on a nearly full disk), or 192 files |
+
+A returning replica replays onto links to its old files, which a merge cannot free. Until the replay exceeds the size of the state, it merges
+no runs, and segments only if that saves more space than it takes.
+
+A root is refused as soon as the shard's horizon passes the time at which it was superseded, unless a hold covers it. Space is freed later.
+
+| Expired history | How it is freed |
+|---|---|
+| Undo runs | They are replaced by one empty run that is marked as expired. This reads nothing and needs no free space |
+| Undo runs with held roots | The expired run keeps those roots and the versions that they contain: at most one more copy of the live data for each hold, plus the writes within it |
+| Forward runs and segments | Once they and the base hold twice the live data, a snapshot becomes the new base. On a nearly full disk, at 1.25 times |
+| Segments in format 1 | At the same threshold, the last wholly expired checkpoint becomes the base checkpoint, and compaction keeps its nodes and values |
+
+Compaction copies the records that the base checkpoint's tree reaches into new files, at their old locators. Blocks without a live record are omitted, and other
+dead bytes become zeros, which compress away. Files of 8 MiB or more that are three-quarters live stay as they are.
+
+Inputs are deleted after each output file, unless a transfer is reading them.

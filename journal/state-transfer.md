@@ -79,3 +79,26 @@ in the directory, so it is installed and removed by the same renames as the data
 
 That did not suffice. In the next full-size run 157 moves began exactly five minutes after the load had, and 49 copies failed for lack of disk. The mean was one of each shard's lowest rate in five minutes,
 and most shards had paused at some point. It is now the peak of the current mean. A simulated cluster of that shape made 144 moves before and none after; the full size was not repeated.
+
+## The choice of a transfer, and its disk space
+
+The figures are those of commit `8e7ec58`.
+
+A replica needs a snapshot if the leader's log no longer reaches it. It first flushes the roots in its own log. The snapshot holds the sessions and idempotency keys, and names a root. The
+replica fetches the contents into `shards/NNNN.fetch`. Change sets and records come in compressed pages from whichever other replica is answering fastest, and it checks the hash of every root.
+
+| Replica | Fetches | Afterwards |
+|---|---|---|
+| Returning, and a peer still has its last root | The change sets that it missed | It has all history |
+| Otherwise, if a peer is intact and its files without the undo runs have up to 256 MiB | Those files, and the undo runs if they are small; then the remaining change sets | It votes and serves. Without the undo runs its history is partial |
+| Otherwise | The records at that root, which it writes as a base run and a checkpoint | It votes and serves, with partial history |
+
+Except in a rebuild, the replica deletes what it has fetched for one of the first two rows, and continues with the next, if that fills the disk. A returning replica also does
+so below the disk reserve, once it has written more than the size of the records at the root that it has reached.
+A finished replay is deleted below the reserve too, if it exceeds the replica's old records and most of the old files are history, which the last row frees. An upper bound for the new records and their tree must then be smaller than the files that they replace, and fit in the replay's space plus its share of the free space.
+Returning replicas whose records fill the disk together fetch them again one at a time. Smaller replays of many shards can still fill the disk (tnode-3).
+
+A replica with partial history copies the runs of an intact replica, within `--repair-rate`, computes their tree, replays the later change sets, and then switches to that copy. Until then it answers
+`unavailable` for a root that it lacks, never `resnapshot`. `status` counts the shard as under-replicated, and the replica leads only if no intact one can.
+
+Each step continues where it stopped, after a failure of a peer or a restart; a crash repeats at most one file, or 1 GiB of a shard's records. A node sends at most 8 snapshots at a time, receives at most 16, and copies at most 2 from one peer. History waits while any state is in transit.

@@ -116,3 +116,80 @@ Three alternating runs on an idle 32-core machine. The first rows are `real-size
 | A live diff of 88 changes; with old values; of an empty prefix, µs | 20–23; 86–100; 0.74–0.75 | 21–26; 84–97; 0.80–0.90 |
 
 An earlier series, which ran beside `real-size`, had 23–24 µs against 26–35 for the first of those diffs.
+
+## The coefficients of the sizing formulas
+
+The figures are those of commit `8e7ec58`.
+
+Measured on one shard of 3.9 million records, with 24-byte keys and values of 250 bytes.
+
+| Symbol | Quantity | Bytes: JSON | Random values | Measured with |
+|---|---|--:|--:|---|
+| `r` | One compressed copy of a record | 170 | 265 | The size of the `base.run` file |
+| `w` | Disk per retained write | 100 | 250 | The size of the `undo.run` files |
+| `b` | Disk writes per write | 1,500 | About 2,000 | `rootdiff_history_written_bytes_total` |
+| `l` | Write-ahead log per write | | 280 | `rootdiff_log_written_bytes_total` |
+| `t` | Tree memory per record | 110 | 110 | `rootdiff_history_memory_bytes` |
+
+With JSON values, `w` is that of merged history. All files together took 119 bytes per write after 28 hours, and 143 to 211 after the first hour.
+The random values' `r` and `w` are from a shard of an eighth of that size, and their `b` is estimated. To measure your own data, read `rootdiff_history_disk_bytes` before and after a few writes per record.
+
+```text
+disk per node   = 1.5 × replicas × (records × (2 × r + 200) + mean writes/s × retention × w) / nodes
+tree per node   = replicas × records × t / nodes
+disk bandwidth  = replicas × peak writes/s × (l + b) / nodes
+```
+
+Recent writes wait until they equal the live data before they are merged, hence the 2. The 200 is the stored tree, with its outdated nodes at their peak.
+The 1.5 holds a lost zone's replicas in the other two zones.
+
+The log comes on top: 128–512 MiB per node and up to as much in files for reuse, up to 4 GiB while a peer is down, and up to 64 GiB during a slow rebuild. So do a rebuilt replica's retired files.
+A node releases the excess before its disk fills.
+
+For 2 billion records, 300,000 writes/s all day, 24 hours of retention and 3 replicas, extrapolated from the figures above:
+
+| | JSON | Random values |
+|---|--:|--:|
+| Records: 3 × 2·10⁹ × (2 × `r` + 200) | 3.2 TB | 4.4 TB |
+| History: 3 × 25.9·10⁹ writes × `w` | 7.8 TB | 19.4 TB |
+| Disk in all, with the 1.5 | 17 TB | 36 TB |
+| Trees in all | 660 GB | 660 GB |
+| **Each of 24 nodes:** disk | 0.7 TB | 1.5 TB |
+| Disk writes | 67 MB/s | 86 MB/s |
+| `--memory-limit` | 35 GiB, or 13 GiB with a third of the trees in memory | The same |
+
+A replica has 50 to 250 files while its merges keep up, and a node keeps at most 8,192 of them open.
+History dominates, and follows the mean write rate, not the peak. No cluster has held a full day of this size.
+With one hour, each replica took 1.6 GB of disk, and 8 replicas fitted in a node of 16 GiB. An import at full speed outruns the merges: allow 2.3 GB per replica for it, besides the reserve.
+Those 192 nodes used about 260 cores for 300,000 writes/s, and 12 nodes about 50, since fewer and larger nodes share more packets and fsyncs. A reconnect storm of all consumers added about 40 cores, and sent about 500 GB.
+
+## Thresholds of flushes and back-pressure
+
+The figures are those of commit `8e7ec58`.
+
+None of these thresholds affects roots or the keys and values of a diff. The flush thresholds are scaled by a random factor from 0.5 to 1,
+which spreads a node's flushes in time.
+
+| Event | Cause (any one) |
+|---|---|
+| Flush | 24 MiB in memory; 8,192 roots; 10 minutes; the node's unflushed data exceeds its budget and this replica holds twice its share; the Raft log needs space |
+| Flush | The node has over 524,288 unflushed changes, counting 4 more per root; this replica has more than its share, and the first is 6 s old. That bounds what a restart applies from the log |
+| Checkpoint, at a flush | Since the last one: 1,048,576 changes, 24 segments, or 8 times the dirty nodes' size |
+| Checkpoint, and its flush | 12 seconds since the last one, if 8 MiB of nodes are dirty. A restart therefore replays a few seconds of a large tree's writes |
+| Flush and checkpoint | The changes since the last one reach 4 per key and at least 1,024, and span 3 seconds; all history has expired and 64 KiB can be freed |
+
+A node starts its waiting flushes up to 40 ms apart, at a rate that would start them all in a second, and of at least 64 MiB/s.
+
+A checkpoint of more than 4 MiB of nodes is written in steps, one after each publish and every 50 ms, and may span segments.
+It takes about 2 s at most, unless the disk is behind or low. It needs no further write to start or end.
+
+A leader slows a shard's writes while its own node's flushes or merges are behind. Writes that would wait for over 500 ms get `overloaded`, which clients retry.
+
+| Backlog | Limit |
+|---|--:|
+| The node's unmerged values, beyond two batches for each replica and what remains of a conversion | 1 GiB |
+| The node's unflushed data | 1.5 times its budget |
+| The replica's memtable | 36 MiB |
+
+At a limit the node admits 256 MiB/s, which its shards share by their part of the backlog. The rate halves with each further tenth of the limit, so it settles at what the node
+sustains. Each shard keeps at least 256 KiB/s. A follower slows no leader: at twice the last two limits its applies wait for the running flush, and its merge backlog is bounded only by its disk.

@@ -121,3 +121,48 @@ cluster keep 3.5 GiB, because they share the machine with each other and with th
 - Rebuilding an evicted leaf from the change sets. They are sorted by key per segment, so one leaf would need a seek in each of up to 16 segments, and they lack the value hashes.
 - Smaller leaves in memory. Hashes are 32 of the 110 bytes per key and keys 26, so the gain is under 2×, at the cost of the in-memory path.
 - Smaller blocks for nodes, and hashing a leaf's priorities 16 at a time. The profile bounds each gain at under a tenth.
+
+## Budgets, and the cost of exceeding them
+
+The figures are those of commit `8e7ec58`.
+
+The stores of a node share one memory budget: 3/4 of `--cache-size` plus 2/5 of the next 2.5 GiB of `--memory-limit`, by default 1.75 GiB.
+The trees also get four fifths of the limit beyond that, and the cache grows by 1/32 of what they get, for the fences of runs.
+
+| Part | Share | Beyond it |
+|---|--:|---|
+| Live trees, about 110 bytes per key | 5/8 | Each replica above its equal share evicts nodes |
+| Unflushed values and change sets | 1/4 | Flushes start early, and then writes slow down |
+| Cache of internal nodes, indexes and merged change sets | 1/8 | Eviction |
+
+While several diffs read the same segment files, the decoded blocks take up to another eighth, which is released after a second or two without such a diff.
+
+Eviction needs no checkpoint. It uses the clock algorithm over a tree's keys, and keeps leaves that were used since its previous passes.
+
+| Evicted node | What happens | When |
+|---|---|---|
+| Unmodified leaf | Dropped | Always |
+| Modified leaf | Replaced in memory by its delta record, a **pending delta**, which the next checkpoint writes | If it qualifies for a delta |
+| Modified leaf | Its full record is appended to the current segment | Otherwise |
+| Pending delta | Appended to the current segment | Once these take 2/3 of what the internal nodes leave |
+| Internal node without loaded children | Appended if it is modified, and dropped | Once these take 3/4 of the share |
+
+A read or write of an evicted leaf reads its base, applies the delta and verifies the hash. A batch reads its leaves in parallel.
+The first such read in each 128 KiB of a file, or in a large tree the eighth, brings all of them into the page cache.
+A restart ignores the nodes that were appended after the last checkpoint. If its replay exceeds the free budget, it evicts too, and writes
+segments that hold only nodes.
+
+Trees that do not fit cost CPU, and a read of 4 KiB for each leaf that a write has to load. One replica's costs per write, with 100,000 keys per shard, JSON values and a warm page cache:
+
+| Trees ÷ their budget | CPU, Zipf / uniform | Bytes written, Zipf / uniform | Blocks read, Zipf / uniform |
+|--:|--:|--:|--:|
+| Under 1 | 1 × | 157 / 178 | 0 |
+| 3 | 3.5 × / 4 × | 162 / 254 | 0.6 / 1.0 |
+| 6 | 4.5 × / 5.5 × | 215 / 333 | 0.9 / 1.2 |
+| 12 | 6.5 × / 6.5 × | 312 / 464 | 1.2 / 1.5 |
+| 30 | 7.5 × / 7 × | 429 / 596 | 1.4 / 1.7 |
+
+`go test -run '^$' -bench BeyondMemory -benchtime 1x ./internal/storage/history` measures this. The CPU is the storage's alone, from single runs on a busy machine.
+If the page cache cannot hold the leaves either (about 60 bytes per key, and two to three times that with outdated records), the disk must sustain those random reads.
+
+Loading such a shard in random order takes about ten times the CPU of key order.

@@ -85,3 +85,39 @@ is capped at 64 MiB. Copying in pieces would need a "move" record and an index w
 
 It starts no goroutines, and the caller runs each sync. The crash schedules use it to stop the log at an exact filesystem
 operation. It is off by default because a node must keep working during an fsync.
+
+## Sizes, and the benchmarks of the finished log
+
+The figures are those of commit `8e7ec58`.
+
+The first file is 256 KiB. Capacity then follows the load, from 256 KiB to 16 MiB, or to 1/16 of a longer log and at most 64 MiB. Files up to 4 MiB are filled with
+zeros before use. Up to 8 released files are kept for reuse, so a node that has been busy may hold 512 MiB of free files.
+
+The oldest file is released once no group has an entry in it. The log reports groups with entries far
+behind its end, and the node truncates them. If the groups in the oldest file are small, the log appends their entries
+again instead: at most 1/16 of the log's length, and at most 4 MiB (64 MiB once the log exceeds 1.5 GiB). A larger group that
+cannot be truncated keeps all later files on disk.
+
+| Entries | Are kept |
+|---|---|
+| Not yet flushed by the shard | Always, also on a full disk: a replica that has stopped serving keeps them until it is repaired or rebuilt. A shard is asked to flush when they are 6 s of writes behind the end of the log, at the mean rate of the last 18 s, but at least 128 MiB and at most 512. The distance is up to a quarter shorter by shard, which spreads the flushes |
+| Missing on an absent or lagging replica | Until the node's log reaches 4 GiB. That replica then needs a snapshot |
+| Needed after a snapshot in progress | Until its receiver has caught up or has been silent for 30 s, the shard's entries reach 4 GiB, or the node's log reaches 64 GiB |
+
+A node with less than twice its disk reserve free keeps nothing beyond that distance for other replicas.
+
+A restart reads the last 256 MiB of the log, and only the indexes of older files.
+
+After a failed write, `fdatasync` or entry read, the log refuses all further writes until it is opened again. The node verifies all frames within a minute of its start and then twice per
+`--scrub-period`, by path and past the page cache. It writes a deleted or damaged file again if its open descriptor still reads intact frames; writes wait for that copy.
+Otherwise it appends the live entries of that file and its predecessors again, and releases them. Those entries must be in memory or intact, and at most 512 MiB, or 64 MiB of one group.
+After other damage, or damage that an entry read finds, it deletes the file's index and opens the log again, which then finds the damage too.
+
+32-core AMD EPYC virtual machine, ext4, three runs each:
+`go test ./internal/storage/raftlog -run '^$' -bench Append -benchtime 3s`, and `-bench Recover -benchtime 1x`. The log is created in `TMPDIR`.
+
+| Load | Result |
+|---|---|
+| One 300-byte entry at a time | p50 111–119 µs, p99 208–238 µs |
+| 7,500-byte entries, 300 groups, 512 in flight | 1.58–1.64 GB/s, p99 4.9–5.4 ms |
+| Recovery of 4 GiB from the page cache | 0.19–0.23 s; 1.25–1.34 s without indexes |

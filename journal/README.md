@@ -1,0 +1,109 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their measurements, the wrong guesses, and the choice. Entries describe the code of their time, and [the manual](../README.md) describes the present product.
+
+[`bugs/`](bugs) has one report per bug, with its symptom, cause, fix and test. [`experiments/`](../experiments) keeps the code of rejected designs.
+
+## Trees and storage
+
+- [Tree shape](tree-shape.md): node boundaries that depend only on the keys.
+- [Storing a day of roots](history-storage.md): change sets and checkpoints.
+- [Checkpoint layout](checkpoint-layout.md): storing tree nodes as deltas.
+- [History in key order](sorted-history.md): runs, merges and expiry.
+- [Trees beyond memory](trees-beyond-memory.md): eviction and its cost.
+- [Storage costs](storage-costs.md): flushes, back-pressure and the sizing coefficients.
+- [The write-ahead log](write-ahead-log.md): one log for all Raft groups of a node.
+- [Idempotency keys](idempotency-keys.md): keeping them at the full write rate.
+- [Repair](repair.md): finding damage, and healing it from several replicas.
+- [Storage leads](storage-leads.md): suspected faults of storage and replication that were investigated.
+
+## Replication and recovery
+
+- [Replication](replication.md): hundreds of Raft groups on one node.
+- [The shard's state machine](shard-state-machine.md): sessions and the shard clock.
+- [Peer transport](peer-transport.md): detecting failed connections.
+- [Raft's observer](raft-observer.md): separating Raft from admission and health.
+- [Joint consensus](joint-consensus.md): moves that survive the loss of a zone.
+- [State transfer](state-transfer.md): bringing a new or returning replica up to date.
+- [Restart recovery](restart-recovery.md): restarting on a disk that may be old.
+- [Disk proof](disk-proof.md): the same without witnesses or clocks.
+- [Rollback detection](rollback-detection.md): how clients notice that all disks were restored.
+- [Restart replay](restart-replay.md): bounding the work of opening a store.
+- [Restart time](restart-time.md): from a power loss to the latest root.
+
+## Clusters and operations
+
+- [Placement](placement.md): one metadata group for 1,000 nodes.
+- [Cluster identity](cluster-identity.md): which cluster a node or client belongs to.
+- [Health](health.md): detecting nodes that are alive but slow.
+- [Tokens and operations](security-and-operations.md): authentication without a metadata leader.
+- [Token revocation](token-revocation.md): when a revocation is certain.
+- [Format upgrades](format-upgrade.md): switching formats in a running cluster, which the next entry replaces.
+- [One protocol version](one-protocol-version.md): a full stop, and migration at the start.
+
+## Doorbells and diffs
+
+- [Doorbell fan-out](doorbell-fan-out.md): thousands of subscribers on a hot shard.
+- [Ranked sources](ranked-sources.md): how clients and relays choose where to read.
+- [Reconnection](reconnection.md): redialling after an outage.
+- [Partition healing](partition-healing.md): the latest root after a partition of a large cluster.
+- [Partitions under overload](partition-overload.md): the same without spare CPU.
+- [Long diffs](long-diffs.md): work that follows the changed keys.
+- [Parallel diffs](parallel-diffs.md): key ranges and compressed pages.
+- [Pushed diffs](pushed-diffs.md): serving current consumers without requests.
+- [Reconciliation](reconciliation.md): correcting a copy without a snapshot.
+
+## Consumers
+
+- [Consumer groups](consumer-groups.md): leases, and the meaning of lag.
+- [Stored cursors](stored-cursors.md): exclusive leases and fenced sinks.
+- [Expiry and holds](expiry-and-holds.md): expiring history under settings that may be stale.
+- [Slots](slots.md): holds that the cursor names and the shard enforces.
+- [Event streams](event-stream-resumption.md): resuming an `EventSource`.
+- [Example consumers](example-consumers.md): where the obvious consumer code is wrong.
+
+## Clients and commands
+
+- [The Go client](client.md): sessions, failure detection and `Follow`.
+- [Returned slices](returned-slices.md): who owns the bytes of a result.
+- [Interfaces](interfaces.md): the costs of gRPC, HTTP and the command line.
+- [The output of `follow`](follow-output.md): one writer per file, and a reader that confirms.
+- [Import](import.md): importing, exporting and backing up quickly.
+- [Operations](operations.md): recording the author of a change in the shard.
+- [Bulk commands](bulk-commands.md): import, prefix deletion and undo as operations.
+
+## Overload
+
+- [Admission](admission.md): one signal in place of seven.
+- [Load pacing](load-pacing.md): batching by commit latency.
+- [Backlog pacing](backlog-pacing.md): a node that returns under load.
+- [Catch-up admission](catch-up-admission.md): sharing a node between live and returning consumers.
+- [The bulk window](bulk-window.md): keeping catch-ups out of the network's queues.
+- [Stalled readers](stalled-readers.md): bounding the memory held for clients.
+
+## Speed
+
+- [The write path](write-path.md): the cost of a write in a replica.
+- [Write rounds](write-rounds.md): the fixed costs of each batch.
+- [Write latency](write-latency.md): the tail at peak load.
+- [Garbage collection](garbage-collection.md): what a collection marks, and the rest of that tail.
+- [Runtime tuning](runtime-tuning.md): the Go runtime at peak load.
+- [A hot shard's tail](hot-shard-tail.md): write latency beside many subscribers.
+- [Idle cost](idle-cost.md): CPU and latency in a quiet cluster.
+- [Scale](scale.md): 1,000 nodes under load.
+
+## Benchmarks
+
+- [Benchmark method](benchmark-method.md): how the workloads measure.
+- [Isolation in benchmarks](benchmark-isolation.md): cutting a node off at full load.
+- [The baseline](baseline.md): the commit that speed work is compared with.
+- [The etcd comparison](etcd-comparison.md): the same load and checks on etcd.
+- [Figures of the first release](first-release-figures.md): runs up to 0.1.0.
+
+## Tests and reviews
+
+- [Checking the promises](promise-check.md): the checker, and what each round found.
+- [Separate machines](separate-machines.md): the checker with real power losses and partitions.
+- [Failure scenarios](failure-scenarios.md): fault suites on real processes.
+- [Design review](design-review.md): model-labelled findings on the design.
+- [Library review](library-review.md): model-labelled findings on dependencies and defaults.
