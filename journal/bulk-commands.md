@@ -51,3 +51,17 @@ each on a new cluster. The large file has 2,000,000 records of about 280 bytes i
 
 A script also ran an import beside another writer, a deletion, and four undos in turn, on 20,000 keys and 8 shards. In four rounds it killed the command 17 times and a node 15 times,
 and each stage ended with the expected records.
+
+## An independent check
+
+A tester (a model) ran the commands on four node processes, beside outside writers with hot keys and put, delete, put. Commands overlapped, were killed behind a delaying proxy,
+continued, and undone in any order, also with `--until` and with tokens that have prefixes. Nodes were killed, paused, partitioned, drained, emptied and damaged.
+After each round, a separate model had to explain every key by some order of the writes and steps, and two followers had to stay exact. It found no wrong key in 2,100 rounds
+and 1.09 million comparisons, on 1, 3 and 512 shards. It did fail for a build without the fence, and for a write that it was not told of.
+
+The project's test of delayed steps was weaker than it looked. Without the fence, it passed 6 of 8 import and deletion cases: the killed command's close followed its step through
+the proxy, and cancelled the call. With the command suspended instead, all 8 fail.
+
+**`--resume` can expire without a pause.** A record expires one retention period after its own last use of a shard, even while a later run continues the import. With a retention of 10 s,
+two runs of 13 s without a pause ended in exit code 6 and the `--start-line` to pass. Accepting an expired record while the last run's record remains on some shard was considered and not built:
+the shards' clocks differ after an outage, so that could miss an undo and silently omit lines. Renewing the earlier records would need a periodic entry on every shard.

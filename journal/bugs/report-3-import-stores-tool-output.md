@@ -9,5 +9,22 @@
   and `--quotes csv` confirms a field that spans lines.
 - **Rejected:** Skipping rules and footers: a wrong guess would drop a row silently, whereas a wrong refusal costs a pair of quotes. Refusing every control character:
   GS1 barcodes contain 0x1D. Refusing every quoted field of a TSV file: Excel and `COPY ... CSV` write those, and they were documented to work.
-  So `"y"` on one line of an unquoted TSV file still loses its quotes without `--quotes none`.
 - **Tests:** `TestTextThatToolsAddIsRefused`, `TestDataThatResemblesAddedTextIsStored`, `TestQuotesOptionSelectsTheRows`.
+
+## The two remaining results
+
+A second tester (a model) produced each ambiguous file twice with the real tools, and compared the bytes with `cmp`.
+
+| File | One source | An identical file from | Decision |
+|---|---|---|---|
+| `FW1<TAB>"y"` | `sqlite3 -tabs` of the value `"y"` | `COPY ... (FORMAT csv, FORCE_QUOTE (note))` of the value `y` | Read as CSV, as documented. A notice names the first such line and both values of `--quotes` |
+| `id`, `FW1`, `COMMIT` | `psql --csv` of one row in a transaction | `psql --csv` of two rows | A limit |
+| `id`, `FW1`, `Time: ... ms` | The same with `\timing` | `psql --csv` of two rows | A limit |
+
+No reader can give the right rows for both sources, and refusing the file would break the second, which the manual accepts. The notice needs no guess: the parser knows when it
+removes quotes from a layout that tools also write unquoted. A trailing line has no such syntax. Recognizing it would take a list of command tags and translated messages, which is
+one more guess per tool. `psql -q` omits the tags, and `-o FILE` the timing. With two or more columns, both lines are refused for their field count.
+
+One merge of rows was still silent: a quote that opens in the last column and ends in the first column of the next row, whose other cells are empty. It is refused now.
+
+- **Tests:** `TestFirstRemovedQuotesOfAnUnquotedLayoutAreReported`, and the property test `TestUnquotedTableIsReadExactlyOrReported`.
