@@ -182,6 +182,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 	leaseContext, endLease := context.WithCancel(context.WithoutCancel(ctx))
 	var heartbeats sync.WaitGroup
 	heartbeats.Go(func() { cancel(m.runHeartbeats(leaseContext)) })
+	heartbeats.Go(func() { cancel(m.runRootChecks(leaseContext)) })
 	defer func() {
 		endLease()
 		heartbeats.Wait()

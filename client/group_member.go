@@ -39,6 +39,8 @@ type groupMember struct {
 	isProxy bool
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
+	// isRootCheckDue signals an addition to unverifiedRoots.
+	isRootCheckDue chan struct{}
 
 	mutex sync.Mutex // Guards the fields below.
 	// The lists are sorted and immutable. blockedShards wait for another member, or for a confirmation.
@@ -52,6 +54,8 @@ type groupMember struct {
 	deliveredGenerations map[uint32]uint64
 	// newestRoots has, with StoreCursors, the latest target that the handler got of each shard.
 	newestRoots map[uint32]wire.Root
+	// unverifiedRoots has the newestRoots of ended leases, until runRootChecks has compared them with their shards.
+	unverifiedRoots map[uint32]wire.Root
 	// handlerStarts has the start of each running handler call, by shard.
 	handlerStarts map[uint32]time.Time
 	// leaseEnd is the earliest time at which the membership may expire.
@@ -77,6 +81,7 @@ func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte)
 	}
 	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: id, processID: 1 + rand.Uint64N(math.MaxUint64),
 		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, deliveredGenerations: map[uint32]uint64{},
+		isRootCheckDue: make(chan struct{}, 1), unverifiedRoots: map[uint32]wire.Root{},
 		newestRoots: map[uint32]wire.Root{}, handlerStarts: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
@@ -102,6 +107,8 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 			}
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case err.Code == apierror.ConditionFailed:
+			return cmp.Or(m.verifyNewestRoots(ctx), error(err))
 		case isFinalRefusal(err):
 			return err
 		default:
@@ -234,7 +241,7 @@ func (m *groupMember) takeAssignment() []uint32 {
 		wait.Notify(m.isReleased)
 	}
 	m.followedShards, m.needsRestart, m.hasLeaseGap = m.assignedShards, false, false
-	m.leases.ActivateLeases()
+	m.scheduleRootChecks(m.leases.ActivateLeases())
 	return m.followedShards
 }
 
@@ -279,8 +286,7 @@ func (m *groupMember) admitBatch(batch *Batch) error {
 	case newest.Generation == 0 || target.Covers(newest) || batch.SnapshotBegin && !m.options.FencedSink || batch.ReconciliationBegin:
 		m.newestRoots[batch.Shard] = target
 	case batch.CaughtUp:
-		return apierror.New(apierror.Resnapshot, `shard %d went back in time: its position is %s, and this member has delivered %s; `+
-			`empty the copy, run "rootdiff consumer remove" for group %q and start again`, batch.Shard, target.Position, newest.Position, m.options.Group)
+		return m.newRollbackError(batch.Shard, target, newest)
 	}
 	return nil
 }

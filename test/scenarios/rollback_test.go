@@ -64,19 +64,34 @@ func requireResnapshot(c *Cluster, result <-chan error) {
 	}
 }
 
+func rebootAllNodes(c *Cluster, changeDisk func(index int, dataDirectory string)) {
+	powerOffNodes(c, 0, 1, 2)
+	for index, node := range c.Nodes() {
+		changeDisk(index, node.DataDirectory)
+	}
+	c.StartNodes(0, 1, 2)
+	c.WaitUntilHealthy()
+}
+
+// saveDiskImages copies all disks at one instant. It and restoreImages reboot the nodes.
+func saveDiskImages(c *Cluster) (restoreImages func()) {
+	imageDirectory := c.t.TempDir()
+	rebootAllNodes(c, func(index int, dataDirectory string) {
+		require.NoError(c.t, os.CopyFS(filepath.Join(imageDirectory, fmt.Sprint(index)), os.DirFS(dataDirectory)))
+	})
+	return func() {
+		rebootAllNodes(c, func(index int, dataDirectory string) {
+			require.NoError(c.t, os.RemoveAll(dataDirectory))
+			require.NoError(c.t, os.Rename(filepath.Join(imageDirectory, fmt.Sprint(index)), dataDirectory))
+		})
+	}
+}
+
 // Every node is restored from a disk image of one instant, while the consumers and the writer keep running.
 func TestRunningClientsDetectARollbackOfTheCluster(t *testing.T) {
 	for name, laterWriteCount := range map[string]int{"idle afterwards": 0, "one later write": 1} {
 		t.Run(name, func(t *testing.T) {
-			c, imageDirectory := startParallel(t, localcluster.Config{NodeCount: 3, ShardCount: 1}), t.TempDir()
-			rebootNodes := func(changeDisk func(dataDirectory, image string)) {
-				powerOffNodes(c, 0, 1, 2)
-				for index, node := range c.Nodes() {
-					changeDisk(node.DataDirectory, filepath.Join(imageDirectory, fmt.Sprint(index)))
-				}
-				c.StartNodes(0, 1, 2)
-				c.WaitUntilHealthy()
-			}
+			c := startParallel(t, localcluster.Config{NodeCount: 3, ShardCount: 1})
 			putRecord := func(records map[string]string, key, value string) {
 				_, err := c.Client.Put(c.newContext(), []byte(key), []byte(value))
 				require.NoError(t, err)
@@ -84,8 +99,8 @@ func TestRunningClientsDetectARollbackOfTheCluster(t *testing.T) {
 			}
 			imageRecords := map[string]string{}
 			putRecord(imageRecords, "parcel", "in the images")
-			rebootNodes(func(dataDirectory, image string) { require.NoError(t, os.CopyFS(image, os.DirFS(dataDirectory))) })
-			rebootNodes(func(string, string) {})
+			restoreImages := saveDiskImages(c)
+			rebootAllNodes(c, func(int, string) {})
 
 			sharedClient, watchResult := c.NewClient(), make(chan error, 1)
 			strict, resnapshotting := startCopy(c, c.NewClient(), client.FollowOptions{}), startCopy(c, sharedClient, client.FollowOptions{AllowResnapshot: true})
@@ -99,10 +114,7 @@ func TestRunningClientsDetectARollbackOfTheCluster(t *testing.T) {
 			strict.waitUntilEqual(t, lostRecords)
 			resnapshotting.waitUntilEqual(t, lostRecords)
 
-			rebootNodes(func(dataDirectory, image string) {
-				require.NoError(t, os.RemoveAll(dataDirectory))
-				require.NoError(t, os.Rename(image, dataDirectory))
-			})
+			restoreImages()
 			for range laterWriteCount {
 				putRecord(imageRecords, "later", "after the restore")
 			}
@@ -112,5 +124,36 @@ func TestRunningClientsDetectARollbackOfTheCluster(t *testing.T) {
 			putRecord(imageRecords, "last", "after the resnapshot")
 			resnapshotting.waitUntilEqual(t, imageRecords)
 		})
+	}
+}
+
+// The members start after the images, in which their predecessors hold the shard.
+func TestGroupMembersDetectARollbackThatEndsTheirLeases(t *testing.T) {
+	c := startParallel(t, localcluster.Config{NodeCount: 3, ShardCount: 1})
+	groups := []client.FollowOptions{
+		{Group: "replaced", GroupMember: "a", StoreCursors: true},
+		{Group: "blocked", StoreCursors: true},
+		{Group: "fenced", StoreCursors: true, FencedSink: true},
+	}
+	startMembers := func(store *client.Client, value string) (members []*runningCopy) {
+		for _, options := range groups {
+			members = append(members, startCopy(c, store, options))
+		}
+		_, err := c.Client.Put(c.newContext(), []byte("parcel"), []byte(value))
+		require.NoError(t, err)
+		for _, member := range members {
+			member.waitUntilEqual(t, map[string]string{"parcel": value})
+		}
+		return members
+	}
+	firstClient := c.NewClient()
+	startMembers(firstClient, "in the images")
+	restoreImages := saveDiskImages(c)
+	require.NoError(t, firstClient.Close())
+	members := startMembers(c.NewClient(), "lost")
+	restoreImages()
+	for index, member := range members {
+		t.Log("group", groups[index].Group)
+		requireResnapshot(c, member.result)
 	}
 }

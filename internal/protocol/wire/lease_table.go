@@ -113,14 +113,15 @@ func (t *LeaseTable) AdoptLeases(heartbeat *rootdiffv1.GroupHeartbeat, answers [
 	return shards, needsRestart
 }
 
-// ActivateLeases ends every lease but those of the last answer. No handler may be running.
-func (t *LeaseTable) ActivateLeases() {
+// ActivateLeases ends every lease but those of the last answer, and returns their shards. No handler may be running.
+func (t *LeaseTable) ActivateLeases() (endedShards []uint32) {
 	for shard, lease := range t.active {
 		if lease != t.granted[shard] {
-			t.ended = append(t.ended, lease)
+			t.ended, endedShards = append(t.ended, lease), append(endedShards, shard)
 		}
 	}
 	t.active = maps.Clone(t.granted)
+	return endedShards
 }
 
 // EndLeases ends every lease. No handler may be running.
