@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
@@ -83,6 +84,9 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
 		for _, entry := range entries {
 			current := sequence{entry.Version, entry.Version > 0, c.batch}
+			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil && isRollback(client.Cursor(entry.Value), client.Cursor(entry.Key)) {
+				c.dropLostEdits(*entry.Shard, current)
+			}
 			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil && !current.precedes(c.snapshots[*entry.Shard]) {
 				c.snapshots[*entry.Shard], c.lastSnapshot = current, current
 			}
@@ -102,6 +106,28 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 		}
 		return nil
 	})
+}
+
+// isRollback reports whether a snapshot is of an earlier root than the cursor that it replaces, as after a restore from disk images.
+func isRollback(previousCursor, snapshotCursor client.Cursor) bool {
+	if receipt, err := wire.ParseReceipt(string(snapshotCursor)); err == nil {
+		snapshotCursor = client.Cursor(receipt.Cursor)
+	}
+	previous, previousError := client.ParseCursor(previousCursor)
+	snapshot, snapshotError := client.ParseCursor(snapshotCursor)
+	return previousError == nil && snapshotError == nil && previous.ClusterID == snapshot.ClusterID &&
+		snapshot.GetOldestGeneration() < max(previous.Position.Generation, previous.TargetPosition.Generation)
+}
+
+// dropLostEdits removes what was loaded of streamShard before the batch that begins snapshot, since the shard uses those versions again.
+func (c *Copy) dropLostEdits(streamShard uint32, snapshot sequence) {
+	shard := streamShard % c.shardCount // A whole copy is checked as shard 0 of 1.
+	if edits, isSelected := c.edits[shard]; isSelected {
+		c.edits[shard] = slices.DeleteFunc(edits, func(earlier edit) bool {
+			return earlier.batch < snapshot.batch && (earlier.streamShard == nil || *earlier.streamShard == streamShard)
+		})
+	}
+	delete(c.snapshots, streamShard)
 }
 
 // ComputeStates returns the state of each of shards, which must be distinct, in the keys with prefixes.

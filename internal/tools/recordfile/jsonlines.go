@@ -35,11 +35,12 @@ func (r *importedRecord) decodeValue() ([]byte, error) {
 // changeLine is a line of the output of diff or follow, or a record.
 type changeLine struct {
 	importedRecord
-	Kind          string  `json:"kind"`
-	Shard         *uint32 `json:"shard"`
-	Cursor        string  `json:"cursor"`
-	Version       uint64  `json:"version"`
-	SnapshotBegin bool    `json:"snapshot_begin"`
+	Kind           string  `json:"kind"`
+	Shard          *uint32 `json:"shard"`
+	Cursor         string  `json:"cursor"`
+	PreviousCursor string  `json:"previous_cursor"`
+	Version        uint64  `json:"version"`
+	SnapshotBegin  bool    `json:"snapshot_begin"`
 }
 
 // lineDecoder decodes any line. One json.Decoder serves them all, so it is unusable after an error.
@@ -120,7 +121,7 @@ func (c *changeLine) fillEntry(entry *Entry) (err error) {
 	if c.Cursor != "" && c.Key == nil && c.KeyBase64 == nil {
 		entry.Kind = BatchEnd
 		if c.SnapshotBegin {
-			entry.Kind = SnapshotBatchEnd
+			entry.Kind, entry.Key, entry.Value = SnapshotBatchEnd, []byte(c.Cursor), []byte(c.PreviousCursor)
 		}
 		return nil
 	}

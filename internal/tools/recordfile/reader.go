@@ -80,6 +80,7 @@ const (
 	Put Kind = iota
 	Delete
 	// BatchEnd is a cursor line. SnapshotBatchEnd is one whose batch began a new snapshot of Shard.
+	// Its Key is the cursor, and its Value the previous cursor.
 	BatchEnd
 	SnapshotBatchEnd
 )
