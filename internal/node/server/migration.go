@@ -34,7 +34,9 @@ func migrateDataDirectory(environment *Environment, dataDirectory string) error 
 		return err
 	}
 	if err := environment.ExchangePaths(guardPath, clusterPath); err != nil {
-		return fmt.Errorf("exchange %s and %s: %w; if the filesystem lacks that operation, delete %[2]s and rename %[1]s to it", guardPath, clusterPath, err)
+		// The commands leave the guard, and a repetition fails at the first, which removes no directory.
+		return fmt.Errorf("exchange %s and %s: %w; if the filesystem lacks that operation, disable the node's restarts and run: "+
+			"rm %[2]q && mv %[1]q %[2]q && touch %[1]q", guardPath, clusterPath, err)
 	}
 	return fsync.SyncDirectory(filesystem, dataDirectory)
 }

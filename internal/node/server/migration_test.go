@@ -3,7 +3,9 @@ package server
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,4 +55,20 @@ func TestMigrationKeepsTwoIdentitiesApart(t *testing.T) {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, name), 0o700))
 	}
 	require.ErrorContains(t, migrateDataDirectory(newSystemEnvironment(nil), directory), "an earlier release has run here")
+}
+
+func TestAdviceForAFilesystemWithoutExchangeLeavesTheGuard(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "data directory")
+	guardPath := filepath.Join(directory, downgradeGuardName)
+	require.NoError(t, os.MkdirAll(guardPath, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(guardPath, "membership"), nil, 0o600))
+	environment := &Environment{FS: vfs.Default, ExchangePaths: func(string, string) error { return errors.ErrUnsupported }}
+	err := migrateDataDirectory(environment, directory)
+	require.ErrorContains(t, err, "run: ")
+	_, commands, _ := strings.Cut(err.Error(), "run: ")
+	require.NoError(t, exec.CommandContext(t.Context(), "sh", "-c", commands).Run())
+	require.Error(t, exec.CommandContext(t.Context(), "sh", "-c", commands).Run())
+	require.FileExists(t, guardPath)
+	require.FileExists(t, filepath.Join(directory, clusterDirectory, "membership"))
+	require.NoError(t, migrateDataDirectory(environment, directory))
 }
