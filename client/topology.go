@@ -252,6 +252,9 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 			}
 			census.AddAnswer(answer.address, answer.topology.ClusterId, listNodeAddresses(answer.topology))
 			topologiesByCluster[string(answer.topology.ClusterId)] = answer.topology
+			if c.config.Dial == nil { // Another dialer may give the names another meaning.
+				census.ResolveHostNames(ctx, delay)
+			}
 			if selectedID := census.SelectCluster(); selectedID != nil {
 				return topologiesByCluster[string(selectedID)], nil
 			}

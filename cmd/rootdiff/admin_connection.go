@@ -123,6 +123,7 @@ func (g *globalFlags) selectEndpoints(ctx context.Context, pool *rpc.Pool, confi
 			}
 			responses[answer.endpoint] = answer.response
 			census.AddAnswer(answer.endpoint, answer.response.ClusterId, answer.response.NodeAddresses)
+			census.ResolveHostNames(ctx, silentEndpointDelay)
 		}
 	}
 	endpoints := listEndpoints()

@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 func TestAdminCommandIgnoresAForeignEndpoint(t *testing.T) {
@@ -54,4 +57,13 @@ func TestHTTPRequestCanNameItsCluster(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, putWith(ownID, "Bearer unknown"))
 	s.expectError(exitNotFound, "", "get", "parcel")
 	require.Equal(t, http.StatusOK, putWith(strings.ToUpper(ownID), ""))
+}
+
+func TestHostNameOfADeadMemberCountsForItsCluster(t *testing.T) {
+	s := shell{T: t, directory: t.TempDir()}.withCluster(clustertest.Start(t, localcluster.Config{NodeCount: 3, ShardCount: 1}))
+	endpoints := strings.ReplaceAll(strings.Join(s.cluster.Endpoints()[:2], ","), "127.0.0.1", "localhost")
+	s.cluster.Kill(1)
+	s.runCommand("put", "parcel", "1", "--endpoints", endpoints)
+	s.runCommand("node", "list", "--endpoints", endpoints)
+	s.expectError(exitUnavailable, "only 1 of the 2 addresses", "get", "parcel", "--timeout=1s", "--endpoints", s.cluster.Endpoints()[0]+",localhost:1")
 }

@@ -40,6 +40,32 @@ func TestEmptyNodesDoNotJoinTheOnlyClusterInTheirList(t *testing.T) {
 	})
 }
 
+func TestFirstNodeNeedsNoJoinList(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		first := c.newNode()
+		first.seeds = nil
+		first.start()
+		c.addNode()
+		c.addNode()
+		response, err := first.getAdmin().Init(c.newContext(time.Minute), &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 3})
+		require.NoError(t, err)
+		require.EqualValues(t, 3, response.NodeCount)
+	})
+}
+
+func TestEmptyNodeDoesNotJoinAnUnfinishedClusterBesideASilentAddress(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t)
+		foreign := c.newNode()
+		foreign.seeds = nil
+		_, err := foreign.start().getAdmin().Init(c.newContext(5*time.Second), &rootdiffv1.InitRequest{Config: newSmallConfig(), NodeCount: 3})
+		require.Error(t, err)
+		require.NotEmpty(t, foreign.agent.GetClusterID())
+		c.addNode().requireWaiting()
+	})
+}
+
 func TestForeignDirectoryWithTheSameAddressWaitsForTheNetwork(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, newSmallConfig())

@@ -122,6 +122,12 @@ func (a *Agent) joinThroughSeed(ctx context.Context, address string, request *pe
 	if !a.hasConfiguredClusterID() {
 		responses := a.identifyNodes(ctx, slices.DeleteFunc(a.listOtherSeeds(), func(other string) bool { return other == address }), identifyTimeout)
 		responses[address] = seed
+		// A cluster that awaits its first nodes has no data, and its founder may have no --join list from which to know them.
+		for other, response := range responses {
+			if seed.IsAwaitingNodes && len(response.ClusterId) == 0 {
+				seed.ListedAddresses = append(seed.ListedAddresses, other)
+			}
+		}
 		clusterID, err = a.selectCluster(a.listOtherSeeds(), responses)
 		if err != nil {
 			return nil, err

@@ -22,6 +22,7 @@ func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest
 		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
 		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
 		response.ListedAddresses = s.agent.selectListedAddresses(request.JoinAddresses)
+		response.IsAwaitingNodes = len(state.Shards) == 0
 	}
 	return response, nil
 }

@@ -1610,6 +1610,8 @@ type IdentifyResponse struct {
 	RegisteredAddress string `protobuf:"bytes,5,opt,name=registered_address,json=registeredAddress,proto3" json:"registered_address,omitempty"`
 	// Those of the request's join_addresses that are members' addresses, or in this node's own --join list.
 	ListedAddresses []string `protobuf:"bytes,7,rep,name=listed_addresses,json=listedAddresses,proto3" json:"listed_addresses,omitempty"`
+	// True until the cluster has the nodes that "cluster init" asked for, and so has no shards.
+	IsAwaitingNodes bool `protobuf:"varint,8,opt,name=is_awaiting_nodes,json=isAwaitingNodes,proto3" json:"is_awaiting_nodes,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1684,6 +1686,13 @@ func (x *IdentifyResponse) GetListedAddresses() []string {
 		return x.ListedAddresses
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetIsAwaitingNodes() bool {
+	if x != nil {
+		return x.IsAwaitingNodes
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -2805,7 +2814,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"W\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\xea\x01\n" +
+	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\x96\x02\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2815,7 +2824,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vis_founding\x18\x04 \x01(\bR\n" +
 	"isFounding\x12-\n" +
 	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12)\n" +
-	"\x10listed_addresses\x18\a \x03(\tR\x0flistedAddressesJ\x04\b\x06\x10\a\"r\n" +
+	"\x10listed_addresses\x18\a \x03(\tR\x0flistedAddresses\x12*\n" +
+	"\x11is_awaiting_nodes\x18\b \x01(\bR\x0fisAwaitingNodesJ\x04\b\x06\x10\a\"r\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +

@@ -3,7 +3,12 @@ package rpc
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"net"
+	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
@@ -18,8 +23,10 @@ type ClusterCensus struct {
 	// HasToken is true if the requests carry a token, which every other cluster refuses.
 	HasToken bool
 
-	answers  []censusAnswer
-	refusals []*apierror.Error
+	// resolvedAddresses is parallel to Addresses, or nil before ResolveHostNames.
+	resolvedAddresses [][]string
+	answers           []censusAnswer
+	refusals          []*apierror.Error
 	// lastFailure is the latest error that is no refusal.
 	lastFailure *apierror.Error
 }
@@ -46,6 +53,32 @@ func (c *ClusterCensus) AddFailure(err *apierror.Error) {
 	}
 }
 
+// ResolveHostNames makes a host name count for a cluster that lists one of its IP addresses, although its node is down.
+// It does nothing if an earlier call has resolved the names, or unless a cluster has answered and none is selected.
+func (c *ClusterCensus) ResolveHostNames(ctx context.Context, timeout time.Duration) {
+	if c.resolvedAddresses != nil || !slices.ContainsFunc(c.answers, func(answer censusAnswer) bool { return len(answer.clusterID) > 0 }) ||
+		c.SelectCluster() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.resolvedAddresses = make([][]string, len(c.Addresses))
+	var lookups sync.WaitGroup
+	for index, address := range c.Addresses {
+		host, port, err := net.SplitHostPort(address)
+		if _, parseError := netip.ParseAddr(host); err != nil || parseError == nil {
+			continue
+		}
+		lookups.Go(func() {
+			hosts, _ := net.DefaultResolver.LookupHost(ctx, host) // An unresolved name counts only if it answers or is listed itself.
+			for _, resolved := range hosts {
+				c.resolvedAddresses[index] = append(c.resolvedAddresses[index], net.JoinHostPort(resolved, port))
+			}
+		})
+	}
+	lookups.Wait()
+}
+
 // countAddresses counts the addresses that lead to clusterID. The answer of another cluster outweighs a listing.
 func (c *ClusterCensus) countAddresses(clusterID []byte) (count int) {
 	isOwnByAddress := map[string]bool{}
@@ -54,6 +87,11 @@ func (c *ClusterCensus) countAddresses(clusterID []byte) (count int) {
 			for _, address := range answer.listedAddresses {
 				isOwnByAddress[address] = true
 			}
+		}
+	}
+	for index, resolved := range c.resolvedAddresses {
+		if slices.ContainsFunc(resolved, func(address string) bool { return isOwnByAddress[address] }) {
+			isOwnByAddress[c.Addresses[index]] = true
 		}
 	}
 	for _, answer := range c.answers {
