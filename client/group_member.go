@@ -170,7 +170,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 	heartbeat := &rootdiffv1.GroupHeartbeat{
 		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive,
 		Shards:        mergeShards(m.assignedShards, m.followedShards),
-		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, AllowsResnapshot: options.AllowResnapshot,
+		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, AllowsResnapshot: options.AllowResnapshot, DefersConfirmation: options.DeferConfirmation,
 		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
 	}
 	for _, startedAt := range m.handlerStarts {
@@ -293,7 +293,7 @@ func (m *groupMember) admitBatch(batch *Batch) error {
 
 // handleBatch calls handler and records the result.
 func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler func(context.Context, *Batch) error) error {
-	shard, receipt := batch.Shard, wire.Receipt{Cursor: string(batch.Cursor)}
+	shard, isCaughtUp, receipt := batch.Shard, batch.CaughtUp, wire.Receipt{Cursor: string(batch.Cursor)}
 	needsConfirmation := m.options.DeferConfirmation && (len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd || batch.ReconciliationBegin)
 	m.mutex.Lock()
 	lease := m.leases.GetLease(shard)
@@ -318,6 +318,7 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 		m.hasFailedBatch = m.hasFailedBatch || m.options.DeferConfirmation
 	case lease != nil:
 		lease.RecordBatch(receipt, needsConfirmation)
+		lease.IsCaughtUp = lease.IsCaughtUp || isCaughtUp
 	default:
 		m.cursors[shard] = Cursor(receipt.Cursor)
 		if needsConfirmation {

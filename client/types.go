@@ -226,7 +226,8 @@ type FollowOptions struct {
 	// still apply a batch, so FencedSink is off by default. Turn it on if the handler takes only keys that are written once, or if it:
 	//   - writes a key, or its tombstone, only if Batch.Version is not below the version stored with it, and
 	//   - at SnapshotEnd raises the shard's minimum version to Batch.Version, below which rows count as absent.
-	// Every diff then has the keys that changed and changed back. See journal/stored-cursors.md.
+	// Every diff then has the keys that changed and changed back. After a restore, OnAssign also lists each shard that the cluster
+	// no longer has, for one empty snapshot. See journal/stored-cursors.md.
 	FencedSink bool
 	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
 	// its GroupMember about every 500 ms.

@@ -197,6 +197,39 @@ func TestReopenedStreamContinuesAsItsMember(t *testing.T) {
 	}
 }
 
+func TestReopenedStreamPassesOnAShardOnlyAfterItsEarlierBatches(t *testing.T) {
+	c := startCluster(t, localcluster.Config{ShardCount: 2})
+	store := c.newClient()
+	// Each member records the last cursor of each shard that it has received.
+	startMember := func(id string) (received *sync.Map, stop func()) {
+		received = &sync.Map{}
+		options := client.FollowOptions{Group: "dock", GroupMember: id, StoreCursors: true, DeferConfirmation: true, OnError: func(error) {}}
+		return received, c.startFollower(options, func(_ context.Context, batch *client.Batch) error {
+			received.Store(batch.Shard, batch.Cursor)
+			return nil
+		})
+	}
+	listCursors := func(received *sync.Map) (cursors []client.Cursor) {
+		for _, cursor := range received.Range {
+			cursors = append(cursors, cursor.(client.Cursor))
+		}
+		return cursors
+	}
+	waitForShards := func(received *sync.Map, shardCount int) {
+		c.waitUntil(func(collect *assert.CollectT) { assert.Len(collect, listCursors(received), shardCount) })
+	}
+	first, stop := startMember("a")
+	waitForShards(first, 2)
+	stop()
+	other, _ := startMember("b")
+	reopened, _ := startMember("a")
+	waitForShards(reopened, 2)
+	time.Sleep(wire.GroupLeaseDuration)
+	require.Empty(t, listCursors(other))
+	require.NoError(t, store.ConfirmCursors(c.newContext(), client.Confirmation{Group: "dock", Cursors: listCursors(reopened)}))
+	waitForShards(other, 1)
+}
+
 func TestConfirmedStreamLeavesItsGroupWhenItsNodeStops(t *testing.T) {
 	for _, nodeCount := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) { testConfirmedStreamLeaves(t, nodeCount) })

@@ -176,8 +176,11 @@ type GroupHeartbeat struct {
 	IsLast bool `protobuf:"varint,23,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// From GroupAssignment.other_process_id. It declares that this process applies no further batch.
 	ReplacedProcessId uint64 `protobuf:"fixed64,24,opt,name=replaced_process_id,json=replacedProcessId,proto3" json:"replaced_process_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With stores_cursors: the consumer applies its batches after the process has passed them on, and may outlive it. Such a process
+	// inherits the shards of the one that it replaces.
+	DefersConfirmation bool `protobuf:"varint,25,opt,name=defers_confirmation,json=defersConfirmation,proto3" json:"defers_confirmation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -350,6 +353,13 @@ func (x *GroupHeartbeat) GetReplacedProcessId() uint64 {
 	return 0
 }
 
+func (x *GroupHeartbeat) GetDefersConfirmation() bool {
+	if x != nil {
+		return x.DefersConfirmation
+	}
+	return false
+}
+
 type HeldLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -359,7 +369,9 @@ type HeldLease struct {
 	// without stores_cursors, the generation of its cursor.
 	DeliveredPosition uint64 `protobuf:"varint,3,opt,name=delivered_position,json=deliveredPosition,proto3" json:"delivered_position,omitempty"`
 	// The member starts no further batch in this lease.
-	IsEnded       bool `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
+	IsEnded bool `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
+	// The member has passed on a batch with caught_up in this lease.
+	IsCaughtUp    bool `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +430,13 @@ func (x *HeldLease) GetDeliveredPosition() uint64 {
 func (x *HeldLease) GetIsEnded() bool {
 	if x != nil {
 		return x.IsEnded
+	}
+	return false
+}
+
+func (x *HeldLease) GetIsCaughtUp() bool {
+	if x != nil {
+		return x.IsCaughtUp
 	}
 	return false
 }
@@ -730,7 +749,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xe9\x05\n" +
+	"\x16ConfirmCursorsResponse\"\x9a\x06\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -757,12 +776,15 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"is_stalled\x18\x16 \x01(\bR\tisStalled\x12\x17\n" +
 	"\ais_last\x18\x17 \x01(\bR\x06isLast\x12.\n" +
-	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessIdJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"{\n" +
+	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessId\x12/\n" +
+	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmationJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\tHeldLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +
 	"\x12delivered_position\x18\x03 \x01(\x04R\x11deliveredPosition\x12\x19\n" +
-	"\bis_ended\x18\x04 \x01(\bR\aisEnded\"\x84\x02\n" +
+	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12 \n" +
+	"\fis_caught_up\x18\x05 \x01(\bR\n" +
+	"isCaughtUp\"\x84\x02\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +

@@ -61,7 +61,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, t
 		default:
 			err = g.recordHeartbeat(heartbeat, topology.FormerShardCounts, now)
 		}
-		if otherID, isJoinDeferred := errors.AsType[otherProcessError](err); isJoinDeferred {
+		if otherID, isDeferred := errors.AsType[otherProcessError](err); isDeferred {
 			results[index].Assignment = &rootdiffv1.GroupAssignment{OtherProcessId: uint64(otherID)}
 			continue
 		}
@@ -112,6 +112,10 @@ func (g *group) recordConfirmation(confirmation *rootdiffv1.GroupHeartbeat, now 
 	switch {
 	case err != nil || confirmation.Member == "":
 	case confirmation.IsLeaving:
+		// Like a join, a departure names its process, so that a delayed one ends no later process.
+		if processIDs := g.listProcessIDs(confirmation.Member); len(processIDs) > 0 && processIDs[0] != confirmation.ReplacedProcessId {
+			return otherProcessError(processIDs[0])
+		}
 		g.releaseMember(confirmation.Member, now)
 	case len(g.keepAlives) <= 2*maxMembersPerGroup:
 		g.keepAlives[confirmation.Member] = now
@@ -132,7 +136,7 @@ func (g *group) admitMember(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCou
 	}
 	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; !hasEnded {
 		err := g.adoptMode(heartbeat, now)
-		if err == nil && heartbeat.AllowsResnapshot {
+		if err == nil && clearsVacatedShards(heartbeat) {
 			err = g.addVacatedShards(heartbeat.Prefixes, formerShardCounts)
 		}
 		if err != nil || !heartbeat.StoresCursors {
@@ -213,22 +217,23 @@ func (c *Coordinator) RemoveGroup(id ID) {
 }
 
 // RemoveMember passes on the shards of a stopped member, in each group with name and, unless it is nil, instance. It returns those groups.
-// It changes nothing and fails with condition_failed if the member is live and no shard waits for it, or with not_found if it holds no lease.
+// It skips a group in which the member is live and no shard waits for it. If none remains it fails, with condition_failed after such a skip.
 // A proxy renews the membership of a consumer that has stopped.
 func (c *Coordinator) RemoveMember(name string, instance *string, memberID string, now time.Time) (consumers []*rootdiffv1.ConsumerStatus, _ error) {
 	var matches []*group
+	refusal := apierror.New(apierror.NotFound, `no shard of group %q waits for member %q; see "rootdiff consumer list"`, name, memberID)
 	for id, g := range c.groups {
 		switch {
 		case id.Name != name || instance != nil && id.Instance != *instance:
 		case g.isLive(memberID, now) && !slices.ContainsFunc(g.states,
 			func(state *shardState) bool { return state.Holder == memberID && g.isOverdue(state, now) }):
-			return nil, apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
+			refusal = apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
 		case slices.ContainsFunc(g.states, func(state *shardState) bool { return state.Holder == memberID }):
 			matches = append(matches, g)
 		}
 	}
 	if len(matches) == 0 {
-		return nil, apierror.New(apierror.NotFound, `no shard of group %q waits for member %q; see "rootdiff consumer list"`, name, memberID)
+		return nil, refusal
 	}
 	for _, g := range matches {
 		g.releaseMember(memberID, now)

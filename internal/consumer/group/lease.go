@@ -25,6 +25,10 @@ import (
 //	active -> free    The holder has stopped reading. In modeFenced, also when the shard passes to another member.
 //	ended  -> free    The last batch is confirmed.
 //	any    -> free    A process with the holder's member ID joins, the consumer leaves, or an operator removes the member.
+//
+// A consumer with deferred confirmation may outlive its process, as when it reopens a stream, and still apply that one's batches. In
+// modeExclusive its next process therefore inherits the shards, and keeps each until it has repeated a change or found none to repeat.
+// The consumer applies a shard's batches in order, so a confirmation in the new lease covers those of the earlier ones.
 const (
 	leaseFree   = peerpb.LeaseState_LEASE_STATE_FREE
 	leaseActive = peerpb.LeaseState_LEASE_STATE_ACTIVE
@@ -49,8 +53,14 @@ func (g *group) setLeaseState(state *shardState, next peerpb.LeaseState, now tim
 	case leaseEnded:
 		state.endedAt = now
 	}
-	state.LeaseState = next
+	state.LeaseState, state.IsInherited = next, false
 	g.markUnsaved(state)
+}
+
+// startLease grants a free lease to the process of heartbeat.
+func (g *group) startLease(state *shardState, heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
+	g.setLeaseState(state, leaseActive, now)
+	state.Holder, state.ProcessId, state.AnswerCount = heartbeat.Member, heartbeat.ProcessId, heartbeat.AnswerCount
 }
 
 type leaseKey struct {
@@ -78,7 +88,7 @@ func (s *shardState) isActiveFor(heartbeat *rootdiffv1.GroupHeartbeat) bool {
 	return s.LeaseState == leaseActive && s.ProcessId == heartbeat.ProcessId && s.Holder == heartbeat.Member
 }
 
-// otherProcessError is the ID of the process that a joining one must name in order to replace it.
+// otherProcessError is the ID of the process that a join or a departure must name in order to end it.
 type otherProcessError uint64
 
 func (e otherProcessError) Error() string {
@@ -96,9 +106,22 @@ func (g *group) admitProcess(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 	case otherIDs[0] != heartbeat.ReplacedProcessId:
 		return otherProcessError(otherIDs[0])
 	default:
-		g.releaseLeases(heartbeat.Member, now)
+		g.replaceProcess(heartbeat, now)
 	}
 	return nil
+}
+
+func (g *group) replaceProcess(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
+	var inherited []*shardState
+	if g.mode == modeExclusive && heartbeat.DefersConfirmation {
+		// A late snapshot of a vacated shard is empty, like every other.
+		inherited = slices.DeleteFunc(slices.Clone(g.states[:len(g.shards)]), func(state *shardState) bool { return state.Holder != heartbeat.Member })
+	}
+	g.releaseLeases(heartbeat.Member, now)
+	for _, state := range inherited {
+		g.startLease(state, heartbeat, now)
+		state.IsInherited = true
+	}
 }
 
 // listProcessIDs returns the processes that are known under a member ID.
@@ -142,12 +165,21 @@ func (g *group) recordEndedLeases(heartbeat *rootdiffv1.GroupHeartbeat, held hel
 			continue
 		}
 		lease := held.findLease(state)
+		finalBatchNumber := lease.GetDeliveredPosition()
+		switch {
+		case !state.IsInherited:
+		case finalBatchNumber > 0 || lease.GetIsCaughtUp():
+			state.IsInherited = false
+			g.markUnsaved(state)
+		default:
+			finalBatchNumber = 1 // Any confirmation covers the earlier leases.
+		}
 		// With the answer count of the grant, the process may still get that answer.
 		isMissed := lease == nil && (heartbeat.AnswerCount > state.AnswerCount || heartbeat.IsLast)
 		switch {
 		case !isMissed && !lease.GetIsEnded():
-		case g.mode == modeExclusive && lease.GetDeliveredPosition() > state.ConfirmedBatchNumber:
-			state.FinalBatchNumber = lease.DeliveredPosition
+		case g.mode == modeExclusive && finalBatchNumber > state.ConfirmedBatchNumber:
+			state.FinalBatchNumber = finalBatchNumber
 			g.setLeaseState(state, leaseEnded, now)
 		default:
 			g.setLeaseState(state, leaseFree, now)
@@ -160,9 +192,15 @@ func (g *group) isBlocked(state *shardState, now time.Time) bool {
 	return g.mode == modeExclusive && state.LeaseState != leaseFree && !g.isLive(state.Holder, now) && !failpoint.IsActive("group_takes_over_exclusive_lease")
 }
 
-// grantLeases adds the leases of the shards at indexes to assignment, unless they wait for another process, and those of the vacated shards.
+// grantLeases adds the leases of the shards at indexes to assignment, unless they wait for another process, and those of the vacated
+// and the inherited shards.
 func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int, assignment *rootdiffv1.GroupAssignment, now time.Time) {
-	if heartbeat.AllowsResnapshot && g.isLive(heartbeat.Member, now) {
+	for index, state := range g.states {
+		if state.IsInherited && state.isActiveFor(heartbeat) && !slices.Contains(indexes, index) {
+			indexes = append(indexes, index)
+		}
+	}
+	if clearsVacatedShards(heartbeat) && g.isLive(heartbeat.Member, now) {
 		for index := len(g.shards); index < len(g.states); index++ {
 			if state := g.states[index]; state.Cursor == "" && (state.Holder == heartbeat.Member || !g.isLive(state.Holder, now)) {
 				indexes = append(indexes, index)
@@ -179,8 +217,7 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 				}
 				g.setLeaseState(state, leaseFree, now)
 			}
-			g.setLeaseState(state, leaseActive, now)
-			state.Holder, state.ProcessId, state.AnswerCount = heartbeat.Member, heartbeat.ProcessId, heartbeat.AnswerCount
+			g.startLease(state, heartbeat, now)
 		}
 		lease := &rootdiffv1.ShardLease{Shard: state.Shard, Id: state.LeaseId}
 		if heartbeat.NeedsLeases || held.findLease(state) == nil {

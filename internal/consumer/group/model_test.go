@@ -40,8 +40,10 @@ type modelProcess struct {
 // model runs members whose requests are lost, delayed and reordered, and whose clocks mean nothing.
 type model struct {
 	*harness
-	random    *rand.Rand
-	isFenced  bool
+	random   *rand.Rand
+	isFenced bool
+	// reopens lets a consumer outlive its process, with its queue.
+	reopens   bool
 	states    [modelShardCount][]modelState // By generation.
 	processes []*modelProcess
 	delayed   []*rootdiffv1.GroupHeartbeat
@@ -52,6 +54,7 @@ type model struct {
 
 func (m *model) addProcess(member string) *modelProcess {
 	m.processes = append(m.processes, &modelProcess{process: m.newProcess(member, m.isFenced), isRunning: true})
+	m.processes[len(m.processes)-1].defersConfirmation = m.reopens
 	return m.processes[len(m.processes)-1]
 }
 
@@ -113,6 +116,7 @@ func (m *model) readBatch(p *modelProcess, shard uint32) {
 	batch.receipt = lease.NewReceipt(buildCursor(shard, batch.generation))
 	mayChangeCopy := batch.isSnapshot || len(batch.values) > 0
 	lease.RecordBatch(batch.receipt, mayChangeCopy)
+	lease.IsCaughtUp = lease.IsCaughtUp || !batch.isSnapshot
 	p.queue = append(p.queue, batch)
 	for _, other := range m.processes {
 		isPending := func(queued modelBatch) bool {
@@ -170,6 +174,8 @@ func (m *model) runStep() {
 		m.addProcess(fmt.Sprint(m.processCount))
 	case action < 25:
 		m.declareStopped(p.member, m.random.IntN(2) == 0)
+	case action < 26 && m.reopens:
+		m.reopenProcess(p.member)
 	case m.now.Before(p.resumesAt):
 	case action < 32 && len(p.queue) > 0:
 		m.applyBatch(p)
@@ -187,6 +193,16 @@ func (m *model) runStep() {
 	default:
 		m.readBatch(p, shard)
 	}
+}
+
+func (m *model) reopenProcess(member string) {
+	var queue []modelBatch
+	for _, p := range m.processes {
+		if p.member == member {
+			queue, p.queue, p.isRunning = append(queue, p.queue...), nil, false
+		}
+	}
+	m.addProcess(member).queue = queue
 }
 
 func (m *model) declareStopped(member string, restarts bool) {
@@ -226,10 +242,11 @@ func (m *model) finish() {
 }
 
 func TestCopyEndsEqualToTheRoot(t *testing.T) {
-	for _, name := range []string{"exclusive", "fenced"} {
+	for _, name := range []string{"exclusive", "fenced", "reopened"} {
 		for seed := range uint64(600) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				m := &model{harness: newHarness(t, modelShardCount), random: rand.New(rand.NewPCG(seed, 0)), isFenced: name == "fenced"}
+				m := &model{harness: newHarness(t, modelShardCount), random: rand.New(rand.NewPCG(seed, 0)), isFenced: name == "fenced",
+					reopens: name == "reopened"}
 				for shard := range m.states {
 					m.states[shard] = []modelState{{}, {1, 2}}
 				}

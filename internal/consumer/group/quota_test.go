@@ -55,3 +55,14 @@ func TestLastKeysOfAllGroupsAreBounded(t *testing.T) {
 	require.Less(t, storeCursors("dock", 16), maxExtraBytes*6/10)
 	require.Greater(t, storeCursors("billing", 1), maxExtraBytesPerGroup)
 }
+
+func TestRecordSizeDoesNotDependOnPrefixes(t *testing.T) {
+	h := newHarness(t, 1)
+	prefixes := [][]byte{bytes.Repeat([]byte("a"), wire.MaxKeyBytes), bytes.Repeat([]byte("b"), wire.MaxKeyBytes)}
+	heartbeat := &rootdiffv1.GroupHeartbeat{Member: "a", Prefixes: prefixes, StoresCursors: true, ProcessId: 1, NeedsLeases: true}
+	lease, cursor := h.sendRequest(heartbeat).Assignment.Leases[0], replacePrefixes(buildCursor(0, 3), prefixes)
+	receipt := wire.Receipt{LeaseID: lease.Id, BatchNumber: 1, Cursor: cursor}
+	require.NoError(t, h.sendRequest(&rootdiffv1.GroupHeartbeat{IsConfirmation: true, Prefixes: prefixes, Cursors: []string{receipt.String()}}).Err)
+	require.Less(t, proto.Size(h.table.ListRecords()[0]), 1000)
+	require.Equal(t, cursor, h.sendRequest(heartbeat).Assignment.Leases[0].GetCursor())
+}

@@ -51,14 +51,14 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
-		IsConfirmationOptional: heartbeat.IsConfirmationOptional, IsStalled: heartbeat.IsStalled,
+		IsConfirmationOptional: heartbeat.IsConfirmationOptional, IsStalled: heartbeat.IsStalled, ReplacedProcessId: heartbeat.ReplacedProcessId,
 	}
 	if heartbeat.StoresCursors {
 		if heartbeat.ProcessId == 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "stores_cursors is set: expected a process_id other than 0")
 		}
 		valid.StoresCursors, valid.HasFencedSink, valid.AllowsResnapshot = true, heartbeat.HasFencedSink, heartbeat.AllowsResnapshot
-		valid.ProcessId, valid.ReplacedProcessId, valid.AnswerCount = heartbeat.ProcessId, heartbeat.ReplacedProcessId, heartbeat.AnswerCount
+		valid.ProcessId, valid.AnswerCount, valid.DefersConfirmation = heartbeat.ProcessId, heartbeat.AnswerCount, heartbeat.DefersConfirmation
 		valid.NeedsLeases, valid.IsLast = heartbeat.NeedsLeases, heartbeat.IsLast
 	}
 	shardLimit := getShardLimit(topology)
@@ -71,7 +71,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	}
 	for _, lease := range heartbeat.Leases {
 		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition,
-			IsEnded: lease.IsEnded})
+			IsEnded: lease.IsEnded, IsCaughtUp: lease.IsCaughtUp})
 	}
 	for _, cursor := range heartbeat.Cursors {
 		validate := validateCursor
@@ -105,7 +105,7 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, to
 		return err
 	}
 	limitBytes := maxLeasesPerShard * len(shards) * (cursorBytes + 2*wire.MaxKeyBytes)
-	if heartbeat.IsConfirmation || heartbeat.AllowsResnapshot && len(topology.FormerShardCounts) > 0 {
+	if heartbeat.IsConfirmation || clearsVacatedShards(heartbeat) && len(topology.FormerShardCounts) > 0 {
 		limitBytes = max(limitBytes, minConfirmationLimitBytes)
 	}
 	return wire.CheckSize("size in bytes of the cursors", sentBytes, limitBytes)

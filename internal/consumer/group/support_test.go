@@ -94,6 +94,7 @@ type process struct {
 	isFenced, allowsResnapshot bool
 	replacedID                 uint64
 	isStalled                  bool
+	defersConfirmation         bool
 	leases                     wire.LeaseTable
 	shards                     []uint32
 	blockers                   []*rootdiffv1.BlockingMember
@@ -122,7 +123,7 @@ func (h *harness) runProcesses(duration time.Duration, processes ...*process) {
 
 func (p *process) buildHeartbeat() *rootdiffv1.GroupHeartbeat {
 	heartbeat := &rootdiffv1.GroupHeartbeat{Member: p.member, StoresCursors: true, HasFencedSink: p.isFenced, ProcessId: p.id, AnswerCount: p.answerCount,
-		AllowsResnapshot: p.allowsResnapshot, IsStalled: p.isStalled, ReplacedProcessId: p.replacedID}
+		AllowsResnapshot: p.allowsResnapshot, IsStalled: p.isStalled, ReplacedProcessId: p.replacedID, DefersConfirmation: p.defersConfirmation}
 	p.leases.AddToHeartbeat(heartbeat, true)
 	for _, lease := range heartbeat.Leases {
 		if !lease.IsEnded {

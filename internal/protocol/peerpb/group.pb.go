@@ -250,7 +250,9 @@ type GroupShard struct {
 	ConfirmedBatchNumber uint64 `protobuf:"varint,13,opt,name=confirmed_batch_number,json=confirmedBatchNumber,proto3" json:"confirmed_batch_number,omitempty"`
 	FinalBatchNumber     uint64 `protobuf:"varint,14,opt,name=final_batch_number,json=finalBatchNumber,proto3" json:"final_batch_number,omitempty"`
 	// cursor starts a snapshot, or is from the middle of one.
-	IsInSnapshot  bool `protobuf:"varint,15,opt,name=is_in_snapshot,json=isInSnapshot,proto3" json:"is_in_snapshot,omitempty"`
+	IsInSnapshot bool `protobuf:"varint,15,opt,name=is_in_snapshot,json=isInSnapshot,proto3" json:"is_in_snapshot,omitempty"`
+	// The holder may still apply a batch of an earlier lease, which this active one has not yet repeated.
+	IsInherited   bool `protobuf:"varint,16,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -390,6 +392,13 @@ func (x *GroupShard) GetIsInSnapshot() bool {
 	return false
 }
 
+func (x *GroupShard) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
 // GroupChange creates, updates or removes a group. An update lists only the shards that it adds or replaces.
 type GroupChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -457,7 +466,7 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\x0e2\x1c.rootdiff.peer.v2.CursorModeR\x04mode\x12&\n" +
 	"\x0fcontact_unix_ms\x18\x05 \x01(\x03R\rcontactUnixMs\x12!\n" +
 	"\fmember_count\x18\x06 \x01(\rR\vmemberCount\x124\n" +
-	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\xb8\x04\n" +
+	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\xdb\x04\n" +
 	"\n" +
 	"GroupShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -480,7 +489,8 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\x13cursor_batch_number\x18\f \x01(\x04R\x11cursorBatchNumber\x124\n" +
 	"\x16confirmed_batch_number\x18\r \x01(\x04R\x14confirmedBatchNumber\x12,\n" +
 	"\x12final_batch_number\x18\x0e \x01(\x04R\x10finalBatchNumber\x12$\n" +
-	"\x0eis_in_snapshot\x18\x0f \x01(\bR\fisInSnapshot\"c\n" +
+	"\x0eis_in_snapshot\x18\x0f \x01(\bR\fisInSnapshot\x12!\n" +
+	"\fis_inherited\x18\x10 \x01(\bR\visInherited\"c\n" +
 	"\vGroupChange\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06record\x12\x1d\n" +
 	"\n" +

@@ -46,6 +46,9 @@ func quoteForShell(text string) string {
 
 // FormatRemovalCommand returns the command that passes on the shards of a stopped member.
 func FormatRemovalCommand(group, member string) string {
+	if strings.HasPrefix(group, "-") {
+		return fmt.Sprintf("rootdiff consumer remove --member %s -- %s", quoteForShell(member), quoteForShell(group))
+	}
 	return fmt.Sprintf("rootdiff consumer remove %s --member %s", quoteForShell(group), quoteForShell(member))
 }
 

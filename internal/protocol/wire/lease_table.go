@@ -14,6 +14,8 @@ type Lease struct {
 	lastBatchNumber  uint64
 	// deliveredBatchNumber is HeldLease.delivered_position.
 	deliveredBatchNumber uint64
+	// IsCaughtUp is HeldLease.is_caught_up.
+	IsCaughtUp bool
 }
 
 // NewReceipt returns the receipt of the lease's next batch.
@@ -60,8 +62,8 @@ type LeaseTable struct {
 // AddToHeartbeat lists the leases in heartbeat. Unless isDeferred, it also confirms the ended ones and, with NeedsLeases, all others.
 func (t *LeaseTable) AddToHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, isDeferred bool) {
 	addLease := func(lease *Lease, isEnded bool) {
-		heartbeat.Leases = append(heartbeat.Leases,
-			&rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID, DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded})
+		heartbeat.Leases = append(heartbeat.Leases, &rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID,
+			DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded, IsCaughtUp: lease.IsCaughtUp})
 		if !isDeferred && (isEnded || heartbeat.NeedsLeases) && lease.Position.BatchNumber > lease.stored.BatchNumber && lease.Position.Cursor != "" {
 			heartbeat.Cursors = append(heartbeat.Cursors, lease.Position.String())
 		}

@@ -28,5 +28,6 @@ func TestRemovalCommandQuotesItsArguments(t *testing.T) {
 	require.True(t, IsGeneratedMemberID(generated))
 	require.False(t, IsGeneratedMemberID("auto-1"))
 	require.Equal(t, "rootdiff consumer remove archive --member "+generated, FormatRemovalCommand("archive", generated))
+	require.Equal(t, "rootdiff consumer remove --member -a -- -x", FormatRemovalCommand("-x", "-a"))
 	require.Equal(t, `rootdiff consumer remove $'a b' --member $'\'; $(id)\n\x1b'`, FormatRemovalCommand("a b", "'; $(id)\n\x1b"))
 }
