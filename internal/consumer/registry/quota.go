@@ -6,6 +6,7 @@ import (
 
 // These limits bound the records of consumers other than groups, which package group bounds.
 const (
+	// A record counts once for each of its slots, since the open slots of all holds must fit in one log entry.
 	maxRecordCount              = 20_000
 	maxRecordCountPerCredential = maxRecordCount / 2
 	// maxTableBytes has room for maxRecordCount records of 512 shards each.
@@ -30,7 +31,8 @@ func getUsage(r *record) usage {
 	if r == nil || isGroup(r) {
 		return usage{}
 	}
-	return usage{1, recordOverheadBytes + len(r.Report.Shards)*shardBytes + len(r.Report.SlotNumbers)*slotNumberBytes}
+	slotCount := len(r.Report.SlotNumbers)
+	return usage{max(slotCount, 1), recordOverheadBytes + len(r.Report.Shards)*shardBytes + slotCount*slotNumberBytes}
 }
 
 func (u usage) addUsage(other usage, sign int) usage {

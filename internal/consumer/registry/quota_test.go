@@ -65,3 +65,17 @@ func TestUnknownFieldsOfAReportAreDropped(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, proto.Size(request), 100)
 }
+
+func TestEachSlotOfARunCountsAsARecord(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		require.NoError(f, f.leader.runTransaction(f.Context(), func(t *transaction) error {
+			for index := range uint64(maxRecordCountPerCredential/2 + 10) {
+				t.applyReport(&peerpb.SlotRequest{Credential: "dock", Filter: fmt.Sprint(index), Report: &rootdiffv1.ConsumerReport{
+					Name: "dock", ReporterId: index, Shards: []uint32{0, 1}, Generations: []uint64{0, 0},
+					SlotNumbers: []uint64{4 * index, 4*index + 2}, SlotIndexes: []uint32{0, 1}}})
+			}
+			return nil
+		}))
+		require.Equal(f, maxRecordCountPerCredential/2, len(f.table.ListRecords()))
+	})
+}
