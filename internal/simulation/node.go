@@ -241,7 +241,8 @@ func (c *Cluster) RebootHost(index int) error {
 func (c *Cluster) SwapMarkerDirectory(index int) error {
 	n, other, moving := c.getNode(index), markerDirectory+".other", markerDirectory+".moving"
 	n.logEvent("swap of the marker directory")
-	return errors.Join(n.disk.MkdirAll(other, 0o700), n.disk.Rename(markerDirectory, moving), n.disk.Rename(other, markerDirectory), n.disk.Rename(moving, other))
+	return errors.Join(n.disk.MkdirAll(other, 0o700), n.disk.Rename(markerDirectory, moving),
+		n.disk.Rename(other, markerDirectory), n.disk.Rename(moving, other))
 }
 
 func (c *Cluster) SetClockOffset(index int, offset time.Duration) error {

@@ -57,12 +57,18 @@ func listFaultsOfLightLoad() []string {
 
 func TestPromisesHold(t *testing.T) {
 	for name, run := range map[string]checkRun{
-		"full_load":     {Options: Options{SeedCount: 3}, duration: 80 * time.Second},
-		"light_load":    {Options: Options{SeedCount: 3}, cluster: Config{ShardCount: 3}, duration: 4 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8},
-		"five_replicas": {cluster: Config{NodeCount: 6, ShardCount: 2, ReplicaCount: 5}, duration: 3 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8},
+		"full_load": {Options: Options{SeedCount: 3}, duration: 80 * time.Second},
+		"light_load": {
+			Options: Options{SeedCount: 3}, cluster: Config{ShardCount: 3},
+			duration: 4 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8,
+		},
+		"five_replicas": {
+			cluster:  Config{NodeCount: 6, ShardCount: 2, ReplicaCount: 5},
+			duration: 3 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8,
+		},
 		"crashes": {
-			cluster:  Config{ShardCount: 3},
-			duration: 2 * time.Minute, faults: []string{"cluster_power_loss", "power_loss_after_kill", "power_loss_in_repair", "power_loss_in_move", "failed_sync"}, loadDivisor: 2,
+			cluster: Config{ShardCount: 3}, duration: 2 * time.Minute, loadDivisor: 2,
+			faults: []string{"cluster_power_loss", "power_loss_after_kill", "power_loss_in_repair", "power_loss_in_move", "failed_sync"},
 		},
 		"zones": {
 			cluster:  Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, RepairGrace: 5 * time.Second},

@@ -122,7 +122,8 @@ func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) st
 	}
 	switch {
 	case runErr != nil:
-		t.Errorf("%v. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1", runErr, directory, pattern, seed)
+		t.Errorf("%v. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1",
+			runErr, directory, pattern, seed)
 	case *keepFlag:
 		t.Logf("the output and the logs are in %s", directory)
 	default:

@@ -61,7 +61,8 @@ var RuntimePatches = []overlay.Patch{
 
 	// Each process has its own wall clock, and all share a monotonic clock.
 	insertAfter("runtime/time.go", "func time_runtimeNow() (sec int64, nsec int32, mono int64) {",
-		"if gp := getg(); gp.bubble != nil {\nwall := gp.bubble.now + gp.simulatedProcess.getWallClockOffset()\nreturn wall / 1e9, int32(wall % 1e9), gp.bubble.now\n}\n"+
+		"if gp := getg(); gp.bubble != nil {\nwall := gp.bubble.now + gp.simulatedProcess.getWallClockOffset()\n"+
+			"return wall / 1e9, int32(wall % 1e9), gp.bubble.now\n}\n"+
 			"if !simulation.isInitialized { sec, nsec, _ = time_now(); return sec, nsec, 1 }"),
 	insertAfter("runtime/time.go", "func time_runtimeNano() int64 {", "if !simulation.isInitialized { return 1 }"),
 	insertAfter("runtime/proc.go", "close(main_init_done)", "simulation.isInitialized = true"),
@@ -78,12 +79,16 @@ var RuntimePatches = []overlay.Patch{
 	insertAfter("runtime/sema.go", "func internal_sync_nanotime() int64 {", "if bubble := getg().bubble; bubble != nil { return bubble.now }"),
 	insertAfter("runtime/mgc.go", "func GC() {", "if getg().bubble != nil { return }"),
 	replaceText("runtime/mgc.go", "if poolcleanup != nil {", "if false {"),
-	insertAfter("crypto/tls/cache.go", "func (wcc *weakCertCache) newCert(der []byte) (*x509.Certificate, error) {", "if wcc != nil { return x509.ParseCertificate(der) }"),
+	insertAfter("crypto/tls/cache.go", "func (wcc *weakCertCache) newCert(der []byte) (*x509.Certificate, error) {",
+		"if wcc != nil { return x509.ParseCertificate(der) }"),
 
 	// All keys that are addresses collide, so their order is that of their insertion, as for the children of a context.
 	replaceMapHashes("map.go"), replaceMapHashes("table.go"), replaceMapHashes("runtime.go"), replaceMapHashes("runtime_fast64.go"),
 	replaceText("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", `const maxTableCapacity = 8192
-		func hasAddressKeys(typ *abi.MapType) bool { kind := typ.Key.Kind(); return kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan }
+		func hasAddressKeys(typ *abi.MapType) bool {
+			kind := typ.Key.Kind()
+			return kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan
+		}
 		func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
 			if hasAddressKeys(typ) { return seed }
 			return typ.Hasher(key, seed)

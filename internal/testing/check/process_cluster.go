@@ -86,7 +86,8 @@ func (c *processCluster) RebootHost(index int) error {
 
 func (c *processCluster) SwapMarkerDirectory(index int) error {
 	path := c.Nodes()[index].MarkerDirectory
-	return errors.Join(os.MkdirAll(path+".other", 0o700), os.Rename(path, path+".moving"), os.Rename(path+".other", path), os.Rename(path+".moving", path+".other"))
+	return errors.Join(os.MkdirAll(path+".other", 0o700), os.Rename(path, path+".moving"),
+		os.Rename(path+".other", path), os.Rename(path+".moving", path+".other"))
 }
 
 func (c *processCluster) SetClockOffset(index int, offset time.Duration) error {

@@ -62,7 +62,8 @@ func (t *Table) updateFaults(change func(*Faults)) {
 	t.updateMutex.Lock()
 	defer t.updateMutex.Unlock()
 	previous := t.current.Load()
-	next := &Faults{maps.Clone(previous.blocked), maps.Clone(previous.isolated), maps.Clone(previous.delays), maps.Clone(previous.lossPercents), make(chan struct{})}
+	next := &Faults{maps.Clone(previous.blocked), maps.Clone(previous.isolated),
+		maps.Clone(previous.delays), maps.Clone(previous.lossPercents), make(chan struct{})}
 	change(next)
 	t.current.Store(next)
 	close(previous.Replaced)
