@@ -24,7 +24,8 @@ const (
 	// terminateTimeout is how long a graceful stop may take.
 	terminateTimeout = 15 * time.Second
 	// operationTimeout bounds the wait of a power loss for an operation that it can interrupt.
-	operationTimeout = 300 * time.Millisecond
+	operationTimeout    = 300 * time.Millisecond
+	maxSyncHangDuration = 100 * time.Millisecond
 )
 
 // node is a machine.
@@ -205,8 +206,8 @@ func (c *Cluster) Resume(index int) error {
 	return c.signalProcess(index, "resume", (*process.Process).Resume)
 }
 
-// CutPower usually strikes just before one of the next operations of disk.GetNextOperation on one of the nodes. The hosts stay
-// silent until Restart.
+// CutPower usually waits for one of the next operations of disk.GetNextOperation on one of the nodes. It then blocks all syncs for
+// a moment, in which whatever is acknowledged without one gets lost. The hosts stay silent until Restart.
 func (c *Cluster) CutPower(_ context.Context, indexes []int) (losses []string, _ error) {
 	if len(indexes) == 0 {
 		return nil, errors.New("a power loss needs at least one node")
@@ -219,10 +220,15 @@ func (c *Cluster) CutPower(_ context.Context, indexes []int) (losses []string, _
 		}
 	}
 	for _, index := range indexes {
+		_ = c.getNode(index).disk.SetFault(check.FaultStalledSyncs, true) // It cannot fail.
+	}
+	time.Sleep(rand.N(maxSyncHangDuration))
+	for _, index := range indexes {
 		n := c.getNode(index)
 		_ = c.Pause(index) // It need not run.
 		n.host.CutPower()
 		c.Kill(index)
+		_ = n.disk.SetFault(check.FaultStalledSyncs, false)
 		n.rebootCount++
 		losses = append(losses, n.disk.CutPower())
 		n.logEvent("a power loss dropped %s", losses[len(losses)-1])
