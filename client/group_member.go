@@ -53,9 +53,12 @@ type groupMember struct {
 	// deliveredGenerations has, without StoreCursors, the HeldLease.delivered_position of the shards in cursors.
 	deliveredGenerations map[uint32]uint64
 	// newestRoots has, with StoreCursors, the latest target that the handler got of each shard.
-	newestRoots map[uint32]wire.Root
+	newestRoots map[uint32]deliveredRoot
 	// unverifiedRoots has the newestRoots of ended leases, until runRootChecks has compared them with their shards.
-	unverifiedRoots map[uint32]wire.Root
+	unverifiedRoots map[uint32]deliveredRoot
+	// activatedAt is the time of the last takeAssignment, and retention the cluster's at the last answer to a heartbeat.
+	activatedAt time.Time
+	retention   time.Duration
 	// handlerStarts has the start of each running handler call, by shard.
 	handlerStarts map[uint32]time.Time
 	// leaseEnd is the earliest time at which the membership may expire.
@@ -81,8 +84,8 @@ func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte)
 	}
 	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: id, processID: 1 + rand.Uint64N(math.MaxUint64),
 		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, deliveredGenerations: map[uint32]uint64{},
-		isRootCheckDue: make(chan struct{}, 1), unverifiedRoots: map[uint32]wire.Root{},
-		newestRoots: map[uint32]wire.Root{}, handlerStarts: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
+		isRootCheckDue: make(chan struct{}, 1), unverifiedRoots: map[uint32]deliveredRoot{},
+		newestRoots: map[uint32]deliveredRoot{}, handlerStarts: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
 // runHeartbeats renews the membership until ctx ends or a node refuses the member. It stays with one node while that answers.
@@ -100,6 +103,9 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 		case assignment.GetOtherProcessId() != 0:
 			replacedProcessID, delay = assignment.OtherProcessId, 0
 		case err == nil:
+			m.mutex.Lock()
+			m.retention = m.cluster.routing.Load().retention
+			m.mutex.Unlock()
 			m.adoptAssignment(heartbeat, assignment, startedAt)
 			failureCount, answeredAt = 0, time.Now()
 			if assignment.NextHeartbeatMs != 0 {
@@ -241,6 +247,7 @@ func (m *groupMember) takeAssignment() []uint32 {
 		wait.Notify(m.isReleased)
 	}
 	m.followedShards, m.needsRestart, m.hasLeaseGap = m.assignedShards, false, false
+	m.activatedAt = time.Now()
 	m.scheduleRootChecks(m.leases.ActivateLeases())
 	return m.followedShards
 }
@@ -283,10 +290,10 @@ func (m *groupMember) admitBatch(batch *Batch) error {
 	switch {
 	case m.needsRestart || !time.Now().Before(m.leaseEnd):
 		return errLeaseExpired
-	case newest.Generation == 0 || target.Covers(newest) || batch.SnapshotBegin && !m.options.FencedSink || batch.ReconciliationBegin:
-		m.newestRoots[batch.Shard] = target
+	case newest.Generation == 0 || target.Covers(newest.Root) || batch.SnapshotBegin && !m.options.FencedSink || batch.ReconciliationBegin:
+		m.recordDeliveredRoot(batch)
 	case batch.CaughtUp:
-		return m.newRollbackError(batch.Shard, target, newest)
+		return m.newRollbackError(batch.Shard, target, newest.Root)
 	}
 	return nil
 }

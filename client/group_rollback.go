@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -11,11 +12,38 @@ import (
 )
 
 // If all disks are restored from images, the leases and the stored cursors go back with the shards. A shard's next holder then
-// continues without any sign, and only the member that delivered a lost root can tell. So a member compares the shard's current
-// root with the newest that it has delivered, whenever a lease or the membership ends.
+// continues without any sign, and only the member that delivered a lost root can tell. So a member checks that the shard still has
+// the newest root that it has delivered, whenever a lease or the membership ends.
+
+// deliveredRoot is the target of a batch that the handler got.
+type deliveredRoot struct {
+	wire.Root
+	// currentAt is a time at or after which the root was current, or zero. It is on the wall clock, which runs during a system suspend.
+	currentAt time.Time
+	// retention is the cluster's at the delivery.
+	retention time.Duration
+	// diffEndedAt is when the shard's last batch with Done was delivered. The next diff selects its target after that.
+	diffEndedAt time.Time
+}
+
+// recordDeliveredRoot requires the mutex.
+func (m *groupMember) recordDeliveredRoot(batch *Batch) {
+	root := deliveredRoot{Root: wire.Root{Position: batch.Position, Hash: batch.Root}, retention: m.retention,
+		diffEndedAt: m.newestRoots[batch.Shard].diffEndedAt}
+	if root.diffEndedAt.Before(m.activatedAt) {
+		root.diffEndedAt = m.activatedAt
+	}
+	if batch.CaughtUp {
+		root.currentAt = root.diffEndedAt.Round(0)
+	}
+	if batch.Done {
+		root.diffEndedAt = time.Now()
+	}
+	m.newestRoots[batch.Shard] = root
+}
 
 func (m *groupMember) newRollbackError(shard uint32, current, newest wire.Root) error {
-	return apierror.New(apierror.Resnapshot, `shard %d went back in time: its position is %s, and this member has delivered %s; `+
+	return apierror.New(apierror.Resnapshot, `shard %d went back in time: its position is %s, and it lacks the root at %s that this member has delivered; `+
 		`empty the copy, run "rootdiff consumer remove" for group %q and start again`, shard, current.Position, newest.Position, m.options.Group)
 }
 
@@ -39,7 +67,7 @@ func (m *groupMember) runRootChecks(ctx context.Context) error {
 		}
 		m.mutex.Lock()
 		roots := m.unverifiedRoots
-		m.unverifiedRoots = map[uint32]wire.Root{}
+		m.unverifiedRoots = map[uint32]deliveredRoot{}
 		m.mutex.Unlock()
 		if err := m.verifyRoots(ctx, roots); err != nil {
 			return err
@@ -55,12 +83,12 @@ func (m *groupMember) verifyNewestRoots(ctx context.Context) error {
 	roots := maps.Clone(m.newestRoots)
 	m.leaseEnd = time.Now() // No handler call starts during the check.
 	m.mutex.Unlock()
-	maps.DeleteFunc(roots, func(_ uint32, root wire.Root) bool { return root.Generation == 0 })
+	maps.DeleteFunc(roots, func(_ uint32, root deliveredRoot) bool { return root.Generation == 0 })
 	return m.verifyRoots(ctx, roots)
 }
 
 // verifyRoots fails only if a shard has lost its element of roots. It waits for an unavailable shard until ctx ends.
-func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]wire.Root) error {
+func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]deliveredRoot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	calls := map[uint32]*readCall{}
@@ -69,9 +97,23 @@ func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]wire.Roo
 	}
 	for shard, call := range calls {
 		answer, err := waitForRoot(ctx, call)
-		if current := (wire.Root{Position: answer.Position, Hash: answer.Root}); err == nil && !current.Covers(roots[shard]) {
-			return m.newRollbackError(shard, current, roots[shard])
+		current, root := wire.Root{Position: answer.Position, Hash: answer.Root}, roots[shard]
+		if err == nil && current != root.Root && (!current.Covers(root.Root) || m.isRefusedBeforeExpiry(ctx, shard, root)) {
+			return m.newRollbackError(shard, current, root.Root)
 		}
 	}
 	return nil
+}
+
+// isRefusedBeforeExpiry finds a lost root whose position the shard has passed again. The shard gives the same refusal for
+// an expired root, so it counts only within half of the retention, both the former and the present one.
+func (m *groupMember) isRefusedBeforeExpiry(ctx context.Context, shard uint32, root deliveredRoot) bool {
+	store := m.cluster.client
+	cursor := (&CursorInfo{ClusterID: m.cluster.id, Shard: shard, Position: root.Position, Root: root.Hash}).encode()
+	err := store.Diff(ctx, DiffOptions{Shard: shard, From: cursor, To: cursor, Prefixes: m.prefixes}, func(Page) error { return nil })
+	if !errors.Is(err, ErrResnapshotRequired) {
+		return false
+	}
+	topology, err := store.GetTopology(ctx)
+	return err == nil && time.Since(root.currentAt) < min(root.retention, time.Duration(topology.RetentionMs)*time.Millisecond)/2
 }

@@ -36,18 +36,19 @@ const (
 
 // routingTable is an immutable, compact form of a topology.
 type routingTable struct {
-	version         uint64
-	retentionMargin time.Duration
-	nodeIDs         []uint32 // Sorted.
-	addresses       []string // Parallel to nodeIDs.
-	relayIDs        []uint32
+	version                    uint64
+	retention, retentionMargin time.Duration
+	nodeIDs                    []uint32 // Sorted.
+	addresses                  []string // Parallel to nodeIDs.
+	relayIDs                   []uint32
 	// The replicas of shard s, preferred leader first, are replicaIDs[offsets[s]:offsets[s+1]].
 	replicaIDs, offsets []uint32
 }
 
 func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
 	table := &routingTable{version: topology.Version, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
-	table.retentionMargin = wire.GetRetentionMargin(time.Duration(topology.RetentionMs) * time.Millisecond)
+	table.retention = time.Duration(topology.RetentionMs) * time.Millisecond
+	table.retentionMargin = wire.GetRetentionMargin(table.retention)
 	for _, node := range slices.SortedFunc(slices.Values(topology.Nodes), func(a, b *rootdiffv1.Node) int { return cmp.Compare(a.Id, b.Id) }) {
 		table.nodeIDs, table.addresses = append(table.nodeIDs, node.Id), append(table.addresses, node.GrpcAddress)
 	}

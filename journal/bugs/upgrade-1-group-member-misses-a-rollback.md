@@ -9,5 +9,7 @@ A member that did not get its shards again had no check at all.
 **Resolution.** Whenever a lease or the membership ends, the member reads the shard's current root and compares it with the newest that it has delivered (`client/group_rollback.go`).
 The read is linearizable, so it raises no false alarm. Test: `TestGroupMembersDetectARollbackThatEndsTheirLeases`.
 
-**Not built.** A diff from the delivered root would also find a rollback after the shard has passed the lost position. But the shard gives one answer for a lost root and an expired one,
-so a change of the retention could end a healthy member. That case remains a limit.
+**After the shard has passed the lost position.** Positions then show nothing: a member that was paused during the restore kept running, with a copy that `verify` refused.
+So the member also asks for the empty diff from its delivered root to itself. The shard gives one refusal for a lost root and an expired one, so that counts only if the root was current
+within half of the retention. Test: `TestGroupMemberDetectsARollbackAfterTheShardHasPassedItsPosition`. Its first form passed without the fix, because the restored coordinator
+drew the same lease ID again, and the member continued from its own cursor.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -156,4 +157,49 @@ func TestGroupMembersDetectARollbackThatEndsTheirLeases(t *testing.T) {
 		t.Log("group", groups[index].Group)
 		requireResnapshot(c, member.result)
 	}
+}
+
+// The member is cut off until the shard has passed the lost position, and its new lease has the cursor of the images.
+func TestGroupMemberDetectsARollbackAfterTheShardHasPassedItsPosition(t *testing.T) {
+	c := startParallel(t, localcluster.Config{NodeCount: 3, ShardCount: 1})
+	options := client.FollowOptions{Group: "fenced", StoreCursors: true, FencedSink: true}
+	putValue := func(value string) client.Position {
+		result, err := c.Client.Put(c.newContext(), []byte("parcel"), []byte(value))
+		require.NoError(t, err)
+		return result.Position
+	}
+	var gate sync.RWMutex
+	store, err := client.New(client.Config{Endpoints: c.Endpoints(), Dial: func(ctx context.Context, address string) (net.Conn, error) {
+		gate.RLock()
+		defer gate.RUnlock()
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	require.NoError(t, err)
+	defer store.Close()
+	firstClient := c.NewClient()
+	putValue("in the images")
+	startCopy(c, firstClient, options).waitUntilEqual(t, map[string]string{"parcel": "in the images"})
+	restoreImages := saveDiskImages(c)
+	require.NoError(t, firstClient.Close())
+	// Without a lease in between, the restored coordinator would draw the member's lease ID again.
+	secondClient := c.NewClient()
+	putValue("second")
+	startCopy(c, secondClient, options).waitUntilEqual(t, map[string]string{"parcel": "second"})
+	require.NoError(t, secondClient.Close())
+	member := startCopy(c, store, options)
+	lost := putValue("lost")
+	member.waitUntilEqual(t, map[string]string{"parcel": "lost"})
+	func() {
+		gate.Lock()
+		defer gate.Unlock()
+		restoreImages()
+		for index := 0; ; index++ {
+			if position := putValue(fmt.Sprint(index)); position.Epoch < lost.Epoch {
+				rebootAllNodes(c, func(int, string) {})
+			} else if position.Generation > lost.Generation {
+				return
+			}
+		}
+	}()
+	requireResnapshot(c, member.result)
 }

@@ -134,7 +134,8 @@ func (c *ClusterCensus) ExplainFailure() *apierror.Error {
 	for _, answer := range c.answers {
 		if len(answer.clusterID) > 0 {
 			return apierror.New(apierror.Unavailable, "cluster %x answered at %s, but only %d of the %d addresses lead to it, expected more than half; "+
-				"remove the addresses of former nodes and of different clusters, or set the cluster ID", answer.clusterID, answer.address, c.countAddresses(answer.clusterID), len(c.Addresses))
+				"remove the addresses of former nodes and of different clusters, or set the cluster ID",
+				answer.clusterID, answer.address, c.countAddresses(answer.clusterID), len(c.Addresses))
 		}
 	}
 	if len(c.refusals) > 0 {
