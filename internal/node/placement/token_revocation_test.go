@@ -63,7 +63,7 @@ func TestRevocationHasNoDeadlineWhileAMajorityLacksIt(t *testing.T) {
 		_, err := c.nodes[0].getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
 		require.NoError(t, err)
 		leader := c.getMetadataLeader()
-		voterIDs := slices.DeleteFunc(c.getStatus().Metadata.NodeIds, func(id uint32) bool { return id == leader.getID() })
+		voterIDs := slices.DeleteFunc(slices.Clone(c.getStatus().Metadata.NodeIds), func(id uint32) bool { return id == leader.getID() })
 		for _, node := range c.nodes {
 			if node != leader && !slices.Contains(voterIDs[:2], node.getID()) {
 				node.stop()
