@@ -82,3 +82,23 @@ others, so it fails after one pass over the replicas and joins the end of the qu
 Cursors are reloaded only while no handler runs. A reload that overlapped a handler could return a cursor from before its commit, and repeat the batch.
 
 `AllowResnapshot` is off by default. A handler that ignores the snapshot signals would keep deleted keys without any sign, which is worse than stopping.
+
+## The resulting timeouts
+
+| Event | Reaction |
+|---|---|
+| A connection breaks | The next replica or relay is tried at once. |
+| A node with unanswered requests is silent for 0.7 s | The connection is closed, and the node is avoided until it answers a probe. The limit doubles, up to 5.6 s, while the node answers no request. On Linux, a connection that still receives bytes is not silent. |
+| A node leaves a write unanswered for 5 s | The write is sent again. On Linux, the time counts from the end of its upload. |
+| A relay is silent for 0.9 s | The next relay in the client's ranking is used. Each silent relay within 15 s lengthens the limit for the next: up to 1.8 s on a working stream, and 7.2 s on a new connection. After 0.9 s without a first frame another relay is asked as well, up to a majority of them, and the limit is multiplied by the number of such attempts. |
+| A relay's frames arrive over 1 s late for 0.5 s | The connection is closed, and the next relay is used. A frame confirms its shards for 1.5 s from when the relay built it, also across a pause of the client. |
+| A relay reports stale shards | Another relay is asked for those shards: within 0.5 s if it hosts many of them or most shards are stale, and otherwise after 4 to 8 s. Each shard comes from the best-ranked relay that confirms it, so a client that reaches both sides of a partition has all. While none confirms them, the streams of the first kind stay open, the next relay is asked 0.2 s later, and other nodes every 4 to 8 s. |
+| The socket of a silent stream has unread bytes | The process is short of CPU, so the silence is counted from zero. This needs the default dialer. |
+| A replica lacks a delivered root for 250 ms | It refuses the page, and the shard's pages come from another replica for 5 s. If that needs a new connection, the first is asked once more. |
+| The cluster adds a relay, or a failed one returns | The clients that hash to it move there within about 7 s, or later after failed attempts. Each reads the old relay until the new one has confirmed every shard, so no doorbell is late. |
+| A replica's [pushes](../docs/architecture.md#a-push) stay 0.5 s behind the doorbells | The shard is read in pages, from the next replica. |
+| A connection is unused | One without a stream closes after 2 s. A client with more than 16 streams closes idle ones after 3 s, or 60 s if their last request was a write, or a page request to the first replica tried. |
+
+A write to a congested node fails unsent 650 to 900 ms before its deadline, or after a third of its timeout if that is later. The write buffer has 64 MiB, 16 MiB per shard, and a further
+32 MiB for shards with short queues, so that unavailable shards do not block small writes to the others. On Linux the client works with round trips of up to 3 s.
+A root that has waited for longer than the retention margin, as in a paused process, is delivered only once a relay confirms it.

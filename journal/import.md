@@ -74,3 +74,20 @@ The first `del --prefix` was unconditional. A model-labelled review found that i
 A restore must refuse a cluster with other data, yet continue after an interruption. A marker key would change a root, and a local
 state file would tie the restore to one machine. Instead it checks that the cluster's records are a subset of the backup's, by merging
 a scan with the sorted shard files. That needs no state and works for any shard count. It costs one read of what was already restored.
+
+## Times of 8e7ec58
+
+Its undo file had a fingerprint of each write. [Bulk commands](bulk-commands.md) has the design that replaced it.
+
+Measured with `time` on 2,000,000 records of about 280 bytes in random key order, as JSON Lines, against `rootdiff dev --nodes 5` (512 shards, 3 replicas).
+The command and all nodes shared a 32-core AMD EPYC machine whose host had other tenants. Each figure is the range of three runs, which alternated with those of commit `46be621`.
+
+| Command | Seconds | `46be621` |
+|---|--:|--:|
+| `import`, with its check of the file | 10.3–10.7 | 2.8–3.7 |
+| `import --undo-file /dev/null` | 2.5–2.8 | 2.7–3.0 |
+| `del --prefix` of all records | 3.7–4.1 | 1.0–1.6 |
+| `undo` of that deletion | 6.6–7.6 | 2.4–3.0 |
+
+`rootdiff bench bulk` [times](../docs/benchmarks.md) exports and backups. With one shard of 3.9 million records on 3 nodes, in two runs on such a machine, `export` took 1.2–1.5 s
+and `backup create` 2.3–2.6 s.

@@ -89,3 +89,35 @@ Not charged: such a message of up to 32 KiB, and a leader's pending writes, whic
 `TestSlowClientsKeepTheNodeWithinItsMemoryLimit` failed once: with stalled HTTP followers, the node held 66.65 of 67.11 MB, and refused a small gRPC `Put`, which reserves 1 MiB before its size is known and cannot wait.
 Readers' reservations stop at seven eighths, but charges for bytes that are already allocated do not. Such writes now get a sixteenth of the budget even when it is full. The test is unchanged, and a unit test covers the rule.
 Keeping the readers' charges below their ceiling would be the more general fix, and was not tried.
+
+## The resulting rules
+
+Request bodies, unanswered writes, values, pages and unsent responses share one budget, `rootdiff_client_memory_bytes`. A request reserves
+its bytes before the node reads them. Small requests and live diffs go first and have an eighth of the budget to themselves. Among the
+others, the consumer that holds the least goes first. Small writes get their eighth even while unsent responses overfill the budget.
+The size of a request includes 256 bytes for each operation, range or other nested message.
+
+| Request | Reserves | If that does not fit |
+|---|---|---|
+| HTTP write | Its body. The operations of a batch are then added, even beyond the budget | `overloaded` after 750 ms |
+| gRPC write | 1 MiB until its message has arrived (4 KiB while another on its connection has not), then its size. One that stalls on the way counts at its announced size | `overloaded`, once such writes hold a sixteenth of the budget |
+| A message above 32 KiB on a Go client's stream of requests or push subscriptions | Its size, until it has arrived | Above 64 KiB, `overloaded` if such messages alone hold 7/8 of the budget. That ends the stream, and the client retries on a new one |
+| HTTP headers beyond 16 KiB | 24 times their size, until they end | Beyond 37 KiB, the connection is closed |
+| Any other request above 32 KiB, or such HTTP headers | Its size, until it is answered. For streams and headers, within the half for streams | `overloaded` |
+| Range read | Its encoded request, then 3 MiB, plus 256 bytes and twice the bounds of each range | `overloaded` after 5 s. Above 32 KiB, at once if others wait, and their decoded requests would exceed half of the budget, or 5/8 together with the streams |
+| Shard list | 4 KiB per shard | `overloaded` after 5 s |
+| Get | Its value | `overloaded` after 5 s |
+| Scan | 32 MiB, or 6 MiB with a `{tag}`. A value that exceeds its shard's part of that uses the eighth for reading ahead, or else is read again in its turn | `overloaded` after 5 s |
+| Diff | 128 KiB, and 3 MiB if it has several pages. The pages that all long diffs request further ahead share an eighth of the budget | Waits |
+| Watch, follow | 32 KiB and 384 bytes per shard, plus what its cursors hold beyond 64 bytes of prefixes, and long keys. A group member has three cursors per assigned shard. All streams get half of the budget | `overloaded` |
+| Follow | Each page | Waits, and sends heartbeats |
+
+A client is stalled if it has completed no read or write for 250 ms. While the budget is short, those that stalled first are ended until
+the rest hold about half of it: an HTTP upload or a gRPC call whose request is incomplete gets `overloaded`, and any other connection is closed, with all its calls.
+`rootdiff_stalled_reader_disconnects_total` counts them.
+
+Once a Go client's writes have arrived, they leave this budget and have their own limit of 256 MiB per node. While the unsent values of Go clients exceed a quarter
+of the budget, each client gets one value above 32 KiB at a time from the node. An idle client is never stalled.
+
+Unanswered `Store` and HTTP writes may take at most 3/4 of the budget at their decoded size. Connections beyond the limit are closed at once on the HTTP port, and at their first call on
+the gRPC port, which has room for an eighth more so that nodes can always connect. When that is used up too, a new connection replaces the oldest that has made no authenticated call.
