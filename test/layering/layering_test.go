@@ -31,6 +31,7 @@ var nodeLayers = [][]string{
 	{"internal/replication/shard"},
 	{"internal/replication/historysync", "internal/replication/multiraft", "internal/replication/operation"},
 	{"internal/storage/raftlog", "internal/storage/idempotency", "internal/storage/history", "internal/replication/transport", "internal/security/auth"},
+	{"internal/replication/multiraft/transfer"},
 	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership", "internal/replication/multiraft/observer"},
 	{"internal/replication/multiraft/election"},
 	{"internal/replication/multiraft/timing"},
@@ -90,6 +91,11 @@ func TestRaftDependsOnNoPolicyOfTheNode(t *testing.T) {
 
 func TestElectionsHaveNoIO(t *testing.T) {
 	assertOnlyImports(t, "internal/replication/multiraft/election", []string{"internal/base/invariants", "internal/replication/multiraft/timing"})
+}
+
+func TestLeadershipTransfersHaveNoIO(t *testing.T) {
+	assertOnlyImports(t, "internal/replication/multiraft/transfer",
+		[]string{"internal/base/invariants", "internal/replication/multiraft/timing", "internal/replication/multiraft/membership"})
 }
 
 func TestMembershipHasNoIO(t *testing.T) {

@@ -9,15 +9,15 @@ import (
 )
 
 const (
-	// Period is the time over which the longest delay is taken. The verdict changes only between periods.
+	// Period is the time over which the longest delay is taken. The health status changes only between periods.
 	Period      = time.Second
 	periodCount = 5
 	// minUncomparedLimit applies while no peer has a figure for a resource, as after their restart.
 	minUncomparedLimit = 250 * time.Millisecond
 
 	// A node that has lost its work may look fast for that reason alone. So it stays unhealthy for a hold after
-	// it was last slow, which grows by holdFactor with each relapse. Only a verdict on the same resource is a relapse:
-	// one on another resource does not show that the earlier fault had merely been hidden.
+	// it was last slow, which grows by holdFactor with each relapse. Only the same resource is a relapse:
+	// another does not show that the earlier fault had merely been hidden.
 	minHold    = 2 * time.Second
 	holdFactor = 4
 	// maxHold is also the healthy time that resets the hold.
@@ -25,11 +25,11 @@ const (
 	// maxVisibleFaultHold replaces maxHold for a fault that the loss of the work does not hide. The node has then seen
 	// the fault end, and the hold only spaces the handovers.
 	maxVisibleFaultHold = 32 * time.Second
-	// A node that is still slow at visibleFaultAge after its verdict was slow in three periods that followed the verdict.
+	// A node that is still slow at visibleFaultAge after it became unhealthy was slow in three further periods.
 	visibleFaultAge = 4 * Period
 )
 
-// Monitor holds one node's verdict. It is safe for concurrent use, and nil is a node that is always healthy.
+// Monitor holds one node's health status. It is safe for concurrent use, and nil is a node that is always healthy.
 type Monitor struct {
 	origin time.Time
 	meters [ResourceCount]meter
@@ -37,8 +37,6 @@ type Monitor struct {
 	limits [ResourceCount]atomic.Int64
 	// problem is nil while the node is healthy.
 	problem atomic.Pointer[string]
-	// isOnlyLogSlow describes the last period in which a resource was slow.
-	isOnlyLogSlow atomic.Bool
 
 	mutex           sync.Mutex // Guards the fields below.
 	periodStartedAt time.Duration
@@ -50,10 +48,10 @@ type Monitor struct {
 	summary Summary
 	// slowAt is when the node was last slow, and hold how long it stays unhealthy after that.
 	slowAt, hold time.Duration
-	// verdictAt is when the node last became unhealthy, because of verdictResource.
-	verdictAt       time.Duration
-	verdictResource Resource
-	// resourceHolds has the hold of the last verdict on each resource.
+	// unhealthyAt is when the node last became unhealthy, because of unhealthyResource.
+	unhealthyAt       time.Duration
+	unhealthyResource Resource
+	// resourceHolds has the last hold that each resource has caused.
 	resourceHolds [ResourceCount]time.Duration
 }
 
@@ -68,7 +66,7 @@ type history struct {
 type Summary struct {
 	// Delays are 0 for a resource that the node does not use.
 	Delays [ResourceCount]time.Duration
-	// IsUnhealthy is the node's verdict.
+	// IsUnhealthy is the node's health status.
 	IsUnhealthy bool
 }
 
@@ -90,9 +88,6 @@ func (m *Monitor) GetProblem() string {
 	return ""
 }
 
-// IsOnlyLogSlow reports whether the node is unhealthy because of Log and no other resource. It takes no lock.
-func (m *Monitor) IsOnlyLogSlow() bool { return m.GetProblem() != "" && m.isOnlyLogSlow.Load() }
-
 // IsOutlier reports whether one delay of resource is far above what the peers report. It takes no lock.
 func (m *Monitor) IsOutlier(resource Resource, delay time.Duration) bool {
 	return m == nil || delay > time.Duration(m.limits[resource].Load())
@@ -112,12 +107,11 @@ func (m *Monitor) Update(wallTime time.Time) {
 	}
 	m.periodStartedAt = now
 	m.endPeerPeriods(now)
-	// Without peers there is no new verdict. An old one stands while a delay exceeds its floor, since a process that
+	// Without peers no node becomes unhealthy. It stays so while a delay exceeds its floor, since a process that
 	// resumes from a pause has not heard its peers yet.
 	canJudge := len(m.peers) > 0 || m.summary.IsUnhealthy
 	var problem string
 	var slowResource Resource
-	isOtherResourceSlow := false
 	for resource := range ResourceCount {
 		delay, reference := m.endResourcePeriod(resource, now), m.getPeerDelay(resource)
 		limit := resources[resource].floor + resources[resource].factor*reference
@@ -126,21 +120,17 @@ func (m *Monitor) Update(wallTime time.Time) {
 		}
 		limit = max(limit, resources[resource].floor+m.getSharedPause())
 		m.limits[resource].Store(int64(limit))
-		isOtherResourceSlow = isOtherResourceSlow || resource != Log && delay > limit
 		if problem == "" && canJudge && delay > limit {
 			slowResource = resource
 			problem = fmt.Sprintf("%s %s, against %s on its peers", resources[resource].description, delay.Round(time.Millisecond), reference.Round(time.Millisecond))
 		}
 	}
-	if problem != "" {
-		m.isOnlyLogSlow.Store(!isOtherResourceSlow)
-	}
-	m.updateVerdict(problem, slowResource, now)
+	m.updateStatus(problem, slowResource, now)
 	m.summary.IsUnhealthy = m.problem.Load() != nil
 }
 
 // endResourcePeriod returns the second shortest delay of the last periods. The peers are told the second longest,
-// so a slowdown of all nodes reaches every report before any verdict, and leaves the verdicts first.
+// so a slowdown of all nodes reaches every report before any health status, and leaves the statuses first.
 func (m *Monitor) endResourcePeriod(resource Resource, now time.Duration) time.Duration {
 	h := &m.histories[resource]
 	copy(h.delays[:], h.delays[1:])
@@ -178,19 +168,19 @@ func (m *Monitor) getSharedPause() time.Duration {
 	return min(m.summary.Delays[Process], m.getPeerDelay(Process))
 }
 
-func (m *Monitor) updateVerdict(problem string, slowResource Resource, now time.Duration) {
+func (m *Monitor) updateStatus(problem string, slowResource Resource, now time.Duration) {
 	if problem != "" {
 		if now-m.slowAt > m.hold+maxHold {
 			clear(m.resourceHolds[:])
 		}
 		if m.problem.Swap(&problem) == nil {
 			m.hold = min(max(m.resourceHolds[slowResource]*holdFactor, minHold), maxHold)
-			m.verdictAt, m.verdictResource = now, slowResource
+			m.unhealthyAt, m.unhealthyResource = now, slowResource
 		}
-		if slowResource == m.verdictResource && (slowResource.isUsedEquallyByFollowers() || now-m.verdictAt >= visibleFaultAge) {
+		if slowResource == m.unhealthyResource && (slowResource.isUsedEquallyByFollowers() || now-m.unhealthyAt >= visibleFaultAge) {
 			m.hold = min(m.hold, maxVisibleFaultHold)
 		}
-		m.resourceHolds[m.verdictResource] = m.hold
+		m.resourceHolds[m.unhealthyResource] = m.hold
 		m.slowAt = now
 		return
 	}

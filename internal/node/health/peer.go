@@ -62,7 +62,7 @@ func (m *Monitor) CreateProbe(node uint32, wallTime time.Time, minInterval time.
 	return report, true
 }
 
-// ObserveLargeMessage records that a large message has lately been sent to node.
+// ObserveLargeMessage records that a large message has been sent to node within the last Period.
 func (m *Monitor) ObserveLargeMessage(node uint32, wallTime time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -72,7 +72,7 @@ func (m *Monitor) ObserveLargeMessage(node uint32, wallTime time.Time) {
 }
 
 // ObserveStall records that large messages to node have waited for delay. The next probe reports that to node if another
-// peer gets large messages without a stall, or if another is heard and no other link has stalled lately. Otherwise the fault may be this
+// peer gets large messages without a stall, or if another is heard and no other link has stalled within periodCount periods. Otherwise the fault may be this
 // node's or the whole network's. It is no delay of this node, because peers that send no large messages would have nothing to compare it with.
 func (m *Monitor) ObserveStall(node uint32, wallTime time.Time, delay time.Duration) {
 	now := m.convertTime(wallTime)

@@ -31,11 +31,6 @@ func (h Health) EndStage(stage observer.Stage, token int, duration time.Duration
 // ObserveLateness implements observer.Health.
 func (h Health) ObserveLateness(lateness time.Duration) { h.Observe(health.Process, lateness) }
 
-// GetLongestWait implements observer.Health.
-func (h Health) GetLongestWait(stage observer.Stage, now time.Time) time.Duration {
-	return h.Monitor.GetLongestWait(resources[stage], now)
-}
-
 // IsOutlier implements observer.Health.
 func (h Health) IsOutlier(stage observer.Stage, delay time.Duration) bool {
 	return h.Monitor.IsOutlier(resources[stage], delay)

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func (p *simulatedProcess) GetBulkStatus(to NodeID) transport.BulkStatus {
@@ -105,12 +104,14 @@ func TestNodeThatCannotReceiveEntriesFromHalfOfItsPeersHandsItsLeadershipsOver(t
 func TestOnlyLeaderThatCannotReceiveLargePacketsHandsItsLeadershipOver(t *testing.T) {
 	s := newThreeReplicaSimulator(t, 3)
 	s.stallBulkLinksTo(1)
+	s.dropMessage = func(m message) bool { return isLargeProbe(m) && m.to.GetNodeID() == 1 }
 	s.runFor(10 * time.Second)
-	var violation error
-	if s.findLeader(0) == 1 {
-		violation = errors.New("node 1 still leads group 0 after 10 s")
-	}
-	knownbug.ExpectFailure(t, "hist-3", violation)
+	require.Greater(t, s.findLeader(0), NodeID(1))
+	electionCount := s.countElections()
+	s.runFor(time.Minute)
+	require.Equal(t, electionCount, s.countElections(), "the leadership has returned during the fault")
+	s.bulkStatuses, s.dropMessage = nil, nil
+	s.runUntil(20*time.Second, "node 1 as the leader", func() bool { return s.findLeader(0) == 1 })
 }
 
 // Only the links of leaders with writes carry entries.
@@ -139,11 +140,8 @@ func TestLeaderThatAloneLosesEntriesYieldsToPeersThatHaveYieldedLately(t *testin
 		s.runFor(5 * time.Second)
 	}
 	s.dropEntriesFrom(s.findLeader(0))
-	var violation error
-	if !s.tryWrite(0, 15*time.Second) {
-		violation = errors.New("nothing commits within 15 s beside two followers with working links")
-	}
-	knownbug.ExpectFailure(t, "ttiming-2", violation)
+	s.dropProbesWithEntries()
+	require.True(t, s.tryWrite(0, 15*time.Second), "nothing commits within 15 s beside two followers with working links")
 }
 
 // Nodes 1 and 4 share no group, like two nodes of one zone. Each other node leads a group with either of them.
@@ -284,7 +282,7 @@ func TestLeaderThatBecomesUnhealthyHandsOverToPeersThatYieldedEarlier(t *testing
 	s := newHealthSimulator(t, 3)
 	for _, node := range []NodeID{2, 3} {
 		r := s.findReplica(node, 0)
-		r.commitStalledUntilTick = r.worker.tickCount + commitStallMemoryTicks
+		r.commitFailureUntilTick = r.worker.tickCount + timing.CommitFailureMemoryTicks
 	}
 	s.stallBulkLinksTo(1)
 	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
@@ -310,7 +308,7 @@ func TestSuccessorThatCannotCommitYieldsBackToSlowFollowers(t *testing.T) {
 		w.stalledUntilTick, w.slowDiskUntilTick = w.tickCount+60*ticksPerSecond, w.tickCount+60*ticksPerSecond
 	}
 	successor := s.findReplica(2, 0)
-	successor.commitStalledUntilTick = successor.worker.tickCount + commitStallMemoryTicks
+	successor.commitFailureUntilTick = successor.worker.tickCount + timing.CommitFailureMemoryTicks
 	s.dropMessage = func(m message) bool { return isRaftMessage(m, pb.MsgApp) && m.group == 0 && m.from.GetNodeID() == 2 }
 	s.stallBulkLinksTo(1)
 	s.runUntil(10*time.Second, "node 2 as the leader", func() bool { return successor.leadership != nil })
@@ -345,7 +343,9 @@ func TestYieldsTryEachSlowReplicaOnce(t *testing.T) {
 		w := s.findReplica(node.id, 0).worker
 		w.stalledUntilTick = w.tickCount + 120*ticksPerSecond
 	}
-	s.findReplica(1, 0).transferLeadership(2)
+	leader := s.findReplica(1, 0)
+	leader.node.TransferLeader(2)
+	leader.markDirty()
 	s.runUntil(time.Second, "node 2 as the leader", func() bool { return s.findLeader(0) == 2 })
 	s.write(0, 1)
 	term := s.getStatus(2).Term

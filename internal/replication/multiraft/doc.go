@@ -14,7 +14,8 @@
 //
 // Time, randomness and goroutines come from a scheduler, so the same code runs in
 // a deterministic simulation. For that reason Raft is never ticked on a follower:
-// package election owns the election timer.
+// package election owns the election timer. Package transfer decides when a leader gives way,
+// and package timing has the timeouts of both.
 //
 // # Duties toward Raft
 //

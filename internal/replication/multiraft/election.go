@@ -38,13 +38,9 @@ func (v electionView) IsImpaired() bool {
 // listVotersByPreference returns the voters in the order of the desired nodes, then the others.
 func (r *replica) listVotersByPreference() []ReplicaID {
 	desired := r.getDesiredNodes()
-	getRank := func(id ReplicaID) int {
-		if index := slices.Index(desired, id.GetNodeID()); index >= 0 {
-			return index
-		}
-		return len(desired)
-	}
-	return slices.SortedStableFunc(slices.Values(r.configuration.ListAllVoters()), func(a, b ReplicaID) int { return getRank(a) - getRank(b) })
+	return slices.SortedStableFunc(slices.Values(r.configuration.ListAllVoters()), func(a, b ReplicaID) int {
+		return getPlacementRank(desired, a) - getPlacementRank(desired, b)
+	})
 }
 
 func (r *replica) stepElection(event election.Event) {

@@ -64,8 +64,8 @@ type followerState struct {
 	// flushRequestIndex is the applied index at the tick flushRequestTick, when the log last asked for a flush.
 	flushRequestIndex uint64
 	flushRequestTick  int64
-	// commitStalledUntilTick is commitStallMemoryTicks after this replica last yielded because it could not commit.
-	commitStalledUntilTick int64
+	// commitFailureUntilTick is timing.CommitFailureMemoryTicks after this replica last forced a transfer.
+	commitFailureUntilTick int64
 }
 
 func (r *replica) updateConfirmation() {
@@ -141,17 +141,14 @@ func (r *replica) getFlags() replicaFlags {
 	if r.worker.avoidsLeadership() {
 		flags |= flagAvoidsLeadership
 	}
-	if r.worker.exhaustedAt != 0 || r.worker.isDiskStalled() {
+	if !r.worker.canAppend() {
 		flags |= flagCannotAppend
 	}
 	if r.worker.hasStalled() {
 		flags |= flagHasStalled
 	}
-	if r.worker.tickCount < r.commitStalledUntilTick {
-		flags |= flagHasStalled | flagHasYielded
-	}
-	if r.worker.isSyncOverdue {
-		flags |= flagSyncOverdue
+	if r.worker.tickCount < r.commitFailureUntilTick {
+		flags |= flagCommitFailure
 	}
 	if r.group.getHistoryProblem() != "" {
 		flags |= flagIncompleteHistory

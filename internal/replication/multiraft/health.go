@@ -72,16 +72,3 @@ func (w *worker) isWithdrawing() bool {
 }
 
 func (w *worker) isDraining() bool { return int64(w.now) < w.host.drainUntil.Load() }
-
-// yieldIfUnhealthy reports whether it has started a transfer. A peer that has lately failed to commit may have recovered,
-// but is no better leader if this replica was elected in spite of its own fault.
-func (r *replica) yieldIfUnhealthy() bool {
-	if r.worker.host.config.Health.GetProblem() == "" {
-		r.leadership.hasBegunUnhealthy = false
-		return false
-	}
-	isEligible := func(p *peer) bool {
-		return !p.hasYielded() || !r.leadership.hasBegunUnhealthy && (!r.worker.host.config.Health.IsOnlyLogSlow() || r.canReplaceSlowLeader(p))
-	}
-	return r.transferToFirst(func(p *peer) bool { return !p.hasYielded() && p.hasCompleteHistory() }) || r.transferToFirst(isEligible)
-}

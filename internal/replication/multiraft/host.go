@@ -76,8 +76,6 @@ type Host struct {
 	// lastHeard maps a NodeID to the *atomic.Int64 timestamp of its latest packet.
 	lastHeard  sync.Map
 	drainUntil atomic.Int64
-	// syncedAt is the timestamp at which a worker's write last became durable.
-	syncedAt atomic.Int64
 
 	mutex  sync.Mutex // Guards record, and serialises the writers of groups.
 	record nodeRecord

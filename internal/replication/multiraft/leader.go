@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/transfer"
 )
 
 const (
@@ -26,8 +27,6 @@ type leadership struct {
 	term uint64
 	// firstIndex is that of the term's first entry.
 	firstIndex uint64
-	// hasBegunUnhealthy is true if the node has been unhealthy ever since the election.
-	hasBegunUnhealthy bool
 	// isActive is true from queueing SetLeader(true) until queueing SetLeader(false).
 	isActive bool
 	// isAcceptingProposals is true while isActive, once SetLeader(true) has returned.
@@ -41,7 +40,6 @@ type leadership struct {
 	isProposalDeferred bool
 	// commitBaseline is per group, because each has its own distance to a quorum.
 	commitBaseline wait.Baseline
-	commitProgress commitProgress
 	// wakeAt is the time that the machine asked for, or 0.
 	wakeAt timestamp
 
@@ -52,11 +50,16 @@ type leadership struct {
 	// isTicking is true while Raft's periodic heartbeats are sent.
 	isTicking bool
 
-	transferTarget                         ReplicaID
-	transferTimeoutTick, transferRetryTick int64
-	heartbeatTick                          int64
-	membership                             membershipState
-	audit                                  audit
+	transfer transfer.Machine
+	// linkCheckPeriod is the clock at the last heartbeat, in units of timing.LinkCheckTicks.
+	linkCheckPeriod timestamp
+	// isMembershipSettled is true if the last heartbeat found no change of configuration to make.
+	isMembershipSettled bool
+
+	heartbeatTick int64
+	heartbeatAt   timestamp
+	membership    membershipState
+	audit         audit
 	// A voter gets the recovery numbers until it answers a heartbeat that was sent after recoveryNumbersChangedAt.
 	recoveryNumbersChangedAt timestamp
 }
@@ -119,7 +122,7 @@ func (r *replica) findPeer(id ReplicaID) *peer {
 }
 
 func (r *replica) beginLeadership() {
-	r.leadership = &leadership{term: r.term, firstIndex: r.lastEntry.index, hasBegunUnhealthy: r.worker.host.config.Health.GetProblem() != ""}
+	r.leadership = &leadership{term: r.term, firstIndex: r.lastEntry.index}
 	r.worker.host.counters.elections.Add(1)
 	r.logger.Debug("became the leader", "term", r.term)
 	r.updatePeers()
@@ -257,13 +260,15 @@ func (r *replica) readProgress() {
 func (r *replica) tickLeader() {
 	l := r.leadership
 	// The phase comes from the clock, so that all workers' heartbeats share packets.
-	if r.worker.tickedAt/timestamp(tickInterval)%heartbeatIntervalTicks != 0 && r.worker.tickCount-l.heartbeatTick < heartbeatIntervalTicks {
+	// After a pause a heartbeat is overdue in any phase, and the process may not run until its next tick.
+	isDue := r.worker.tickedAt/timestamp(tickInterval)%heartbeatIntervalTicks == 0 || r.worker.tickCount-l.heartbeatTick >= heartbeatIntervalTicks
+	if !isDue && r.worker.resumedAt <= l.heartbeatAt {
 		if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasUnsentCommit && !r.expectsAppend(p) }) {
 			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
 		}
 		return
 	}
-	l.heartbeatTick = r.worker.tickCount
+	l.heartbeatTick, l.heartbeatAt = r.worker.tickCount, r.worker.now
 	r.readProgress()
 	for _, p := range l.peers {
 		p.isAppending = p.isReplicating && p.matchIndex > p.heartbeatMatchIndex && r.expectsAppend(p)

@@ -1,6 +1,10 @@
 package multiraft
 
-import "github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
+import (
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/transfer"
+)
 
 // This file connects a leader to its membership.Machine.
 
@@ -14,7 +18,7 @@ type membershipState struct {
 
 func (r *replica) canChangeConfiguration() bool {
 	l := r.leadership
-	return l != nil && l.isAcceptingProposals && l.transferTarget == 0 &&
+	return l != nil && l.isAcceptingProposals && l.transfer.GetState() != transfer.Transferring &&
 		len(r.pendingConfigurations) == 0 && r.appliedIndex >= r.configuration.entry.index
 }
 
@@ -56,7 +60,7 @@ func (r *replica) executeStep(step membership.Step) bool {
 		r.handleReady()
 		return true
 	case membership.TransferLeadership:
-		return r.worker.tickCount >= r.leadership.transferRetryTick && r.yieldLeadership()
+		return r.leadership.transfer.CanRetry(r.worker.tickCount) && r.requestTransfer()
 	}
 	return false
 }
@@ -84,7 +88,7 @@ func (r *replica) getMemberStatus(p *peer) membership.Status {
 		IsReplicating:     r.isPeerLive(p) && p.isReplicating && p.matchIndex >= configurationIndex,
 		HasConfiguration:  p.reply.configurationIndex >= configurationIndex,
 		HasAllHistory:     p.hasCompleteHistory(),
-		CanLead:           p.reply.flags&flagAvoidsLeadership == 0 && tick >= r.leadership.transferRetryTick,
+		CanLead:           p.reply.flags&flagAvoidsLeadership == 0 && r.leadership.transfer.CanRetry(tick),
 		IsRecoveryBlocked: r.isRecoveryBlocked(p),
 	}
 	switch {

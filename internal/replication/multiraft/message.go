@@ -29,6 +29,8 @@ const (
 	kindPollReply       messageKind = 15
 	kindHealth          messageKind = 22
 	kindCampaignRequest messageKind = 23
+	kindProbe           messageKind = 24
+	kindPadding         messageKind = 25
 )
 
 // message is one peer message about one group.
@@ -87,14 +89,12 @@ const (
 	flagAvoidsLeadership
 	// flagIncompleteHistory: the machine serves, but has a history problem.
 	flagIncompleteHistory
-	// flagHasStalled: the node has had a stall lately; see stall.go.
+	// flagHasStalled: the node has stalled within timing.StallMemoryTicks; see stall.go.
 	flagHasStalled
 	// flagCannotAppend: the node's disk is exhausted or hangs, so it cannot store a vote.
 	flagCannotAppend
-	// flagHasYielded: the replica has lately yielded because it could not commit; see commit_stall.go. It implies flagHasStalled.
-	flagHasYielded
-	// flagSyncOverdue: the node's log has completed no write for stallTicks, although one waits.
-	flagSyncOverdue
+	// flagCommitFailure: the replica has forced a transfer within timing.CommitFailureMemoryTicks.
+	flagCommitFailure
 )
 
 type heartbeatReply struct {
@@ -112,7 +112,11 @@ type heartbeatReply struct {
 type absent struct{}
 
 // campaignRequest is Raft's MsgTimeoutNow for a voter that may lack the leader's last entries.
-type campaignRequest struct{ term uint64 }
+type campaignRequest struct {
+	term uint64
+	// electionTicks is how long the leader leaves the election to the receiver.
+	electionTicks int64
+}
 
 // poll asks a node what it knows about a group. The nonce is 0 unless the poll is part of a recovery.
 type poll struct{ nonce uint64 }
@@ -261,7 +265,9 @@ func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
 
-func (m campaignRequest) appendTo(buffer []byte) []byte { return wire.AppendUvarints(buffer, m.term) }
+func (m campaignRequest) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.term, uint64(m.electionTicks))
+}
 
 func (m *poll) appendTo(buffer []byte) []byte {
 	return wire.AppendUvarints(buffer, m.nonce)
@@ -334,11 +340,15 @@ func readMessage(d *wire.Decoder) message {
 	case kindAbsent:
 		m.body = absent{}
 	case kindCampaignRequest:
-		request := campaignRequest{d.ReadUvarint()}
+		request := campaignRequest{d.ReadUvarint(), int64(d.ReadUvarint())}
 		// Raft takes a message without a term for a local one.
 		if m.body = request; request.term == 0 {
 			d.Fail()
 		}
+	case kindProbe:
+		m.body = readProbe(d)
+	case kindPadding:
+		m.body = padding(len(d.ReadBytes()))
 	case kindPoll:
 		m.body = &poll{d.ReadUvarint()}
 	case kindRecoveryNotice:

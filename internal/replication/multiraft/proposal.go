@@ -9,6 +9,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/transfer"
 )
 
 // A round that takes k proposals delays the worker's next by the Config.Load interval of k messages and the
@@ -211,7 +212,7 @@ func (r *replica) takeProposal() (sizeBytes int) {
 
 func (r *replica) canPropose() bool {
 	l := r.leadership
-	return l.transferTarget == 0 && len(r.pendingConfigurations) == 0 &&
+	return l.transfer.GetState() != transfer.Transferring && len(r.pendingConfigurations) == 0 &&
 		l.unappliedBytes < maxUnappliedBytes && len(l.proposals) < maxUnappliedProposals
 }
 

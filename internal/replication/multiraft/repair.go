@@ -34,7 +34,7 @@ func (g *Group) ReplaceState(replace func() error, done func(error)) {
 func (r *replica) replaceState(replace func() error, done func(error)) {
 	r.handleReady()
 	if r.isClosed || r.isDiverged || r.machineState != machineOpen && r.machineState != machineDamaged ||
-		r.leadership != nil && r.yieldLeadership() {
+		r.leadership != nil && r.requestTransfer() {
 		done(ErrBusy)
 		return
 	}
@@ -73,9 +73,4 @@ func (r *replica) hasCompleteHistory() bool {
 
 func (p *peer) hasCompleteHistory() bool {
 	return p.reply.flags&(flagDamaged|flagIncompleteHistory) == 0
-}
-
-// yieldToCompleteVoter starts a transfer if the leader's history is incomplete and another voter's is not.
-func (r *replica) yieldToCompleteVoter() bool {
-	return !r.hasCompleteHistory() && r.transferToFirst((*peer).hasCompleteHistory)
 }

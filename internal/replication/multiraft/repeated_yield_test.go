@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/timing"
 )
 
 // Node 1 loses its large entries and has the only fast disk.
@@ -21,6 +21,7 @@ func checkSlowSuccessorKeepsLeadership(t *testing.T, syncDuration time.Duration)
 func (s *simulator) checkSuccessorKeepsLeadership() error {
 	s.runFor(8 * time.Second)
 	s.dropLargeEntriesFrom(1)
+	s.dropProbesWithEntries()
 	for deadline := s.now + 20*time.Second; s.findLeader(0) <= 1; s.runFor(10 * time.Millisecond) {
 		if s.now > deadline {
 			return fmt.Errorf("no other node leads within 20 s with syncDuration %s", s.getNode(3).syncDuration)
@@ -45,7 +46,7 @@ func TestSlowSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
 }
 
 func TestStalledSuccessorDoesNotTransferBackToALeaderThatHasYielded(t *testing.T) {
-	knownbug.ExpectFailure(t, "tyield-1", checkSlowSuccessorKeepsLeadership(t, 1500*time.Millisecond))
+	require.NoError(t, checkSlowSuccessorKeepsLeadership(t, 1500*time.Millisecond))
 }
 
 func TestSlowSuccessorDoesNotTransferBackBesideAPeerThatAvoidsLeadership(t *testing.T) {
@@ -53,7 +54,7 @@ func TestSlowSuccessorDoesNotTransferBackBesideAPeerThatAvoidsLeadership(t *test
 	host := s.getNode(2).process.host
 	host.drainUntil.Store(int64(host.getTimestamp()) + int64(time.Hour))
 	s.getNode(3).syncDuration = 600 * time.Millisecond
-	knownbug.ExpectFailure(t, "tback-1", s.checkSuccessorKeepsLeadership())
+	require.NoError(t, s.checkSuccessorKeepsLeadership())
 }
 
 // Nodes 2 and 3 have yielded, but their links work again.
@@ -67,10 +68,10 @@ func TestLeaderWithASlowDiskHandsOverToARecoveredPeer(t *testing.T) {
 			s := newHealthSimulator(t, 3)
 			for _, node := range []NodeID{2, 3} {
 				r := s.findReplica(node, 0)
-				r.commitStalledUntilTick = r.worker.tickCount + commitStallMemoryTicks
+				r.commitFailureUntilTick = r.worker.tickCount + timing.CommitFailureMemoryTicks
 			}
 			w := s.findReplica(3, 0).worker
-			w.slowDiskUntilTick = w.tickCount + commitStallMemoryTicks
+			w.slowDiskUntilTick = w.tickCount + timing.CommitFailureMemoryTicks
 			s.getNode(1).syncDuration = 450 * time.Millisecond
 			injectFault(s)
 			s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })

@@ -181,8 +181,10 @@ func (r *replica) handleMessage(m message) {
 	case campaignRequest:
 		if r.node != nil && r.recovery.IsProven() {
 			request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(m.from)), To: new(uint64(r.id)), Term: &body.term}
-			r.stepTermChange(request, election.ForcedTransfer{})
+			r.stepTermChange(request, election.ForcedTransfer{ElectionTicks: body.electionTicks})
 		}
+	case probe:
+		r.handleProbe(m.from, body)
 	case absent:
 		if p := r.findPeer(m.from); p != nil {
 			p.isAbsent = true

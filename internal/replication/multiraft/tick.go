@@ -11,16 +11,6 @@ import (
 const (
 	tickInterval   = timing.TickInterval
 	ticksPerSecond = int64(time.Second / tickInterval)
-
-	// A disk is slow, and the node no candidate for a leadership transfer, from a
-	// write that takes slowDiskTicks until slowDiskMemoryTicks later.
-	slowDiskTicks       = timing.SlowDiskTicks
-	slowDiskMemoryTicks = timing.StallMemoryTicks
-	// yieldingDiskTicks is the age of a write at which leaders yield. By then, the peers whose disks are as slow
-	// have said so, and are not chosen.
-	yieldingDiskTicks = slowDiskTicks + timing.ReportDelayTicks
-	// stalledDiskTicks is the age of a write at which replicas stop campaigning.
-	stalledDiskTicks = timing.StalledDiskTicks
 )
 
 // findTickDeferral returns the time until which ticks would only count, or 0. A leader
@@ -69,14 +59,12 @@ func (w *worker) tick(at timestamp) {
 	w.tickedAt, w.nextTickAt = at, getNextMultiple(at, tickInterval)
 	w.tickCount++
 	w.host.config.Health.Update(w.host.convertTimestamp(w.now))
-	if w.getOldestWriteTicks() >= slowDiskTicks {
-		w.slowDiskUntilTick = w.tickCount + slowDiskMemoryTicks
+	if w.getOldestWriteTicks() >= timing.SlowDiskTicks {
+		w.slowDiskUntilTick = w.tickCount + timing.StallMemoryTicks
 	}
 	if w.getOldestWriteTicks() >= stallTicks {
-		w.stalledUntilTick = w.tickCount + slowDiskMemoryTicks
+		w.stalledUntilTick = w.tickCount + timing.StallMemoryTicks
 	}
-	w.updateExhaustedAt()
-	w.updateSyncOverdue()
 	w.visitReplicas((*replica).tick)
 	if w == w.host.workers[0] {
 		w.host.tickDiskProof(w.tickCount)
@@ -104,7 +92,13 @@ func (w *worker) getOldestWriteTicks() int64 {
 	return w.tickCount - w.writeStartTicks[0]
 }
 
-func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= stalledDiskTicks }
+func (w *worker) isDiskStalled() bool { return w.getOldestWriteTicks() >= timing.StalledDiskTicks }
+
+func (w *worker) isDiskExhausted() bool {
+	return w.host.config.IsDiskExhausted != nil && w.host.config.IsDiskExhausted()
+}
+
+func (w *worker) canAppend() bool { return !w.isDiskStalled() && !w.isDiskExhausted() }
 
 func (w *worker) isDiskSlow() bool { return w.tickCount < w.slowDiskUntilTick }
 

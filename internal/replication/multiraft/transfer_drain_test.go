@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// TransferLeaderships gives up at the first poll at which continueDrain is false.
+// TransferLeaderships gives up at the first poll at which requestTransfer is false.
 func TestStoppingNodeHandsOverBesideASlowFollower(t *testing.T) {
 	s := newSimulator(t, 1, 3)
 	// Group 1 keeps the slow disk busy.
@@ -26,6 +26,6 @@ func TestStoppingNodeHandsOverBesideASlowFollower(t *testing.T) {
 	require.EqualValues(t, 1, s.findLeader(0))
 	host := s.getNode(1).process.host
 	host.drainUntil.Store(int64(host.getTimestamp()) + int64(drainDuration))
-	require.True(t, leader.continueDrain(), "the drain gives up")
+	require.True(t, leader.requestTransfer(), "the drain gives up")
 	s.runUntil(3*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }

@@ -121,7 +121,7 @@ func TestLeaderWithAHungDiskHandsOverBesideASlowFollower(t *testing.T) {
 	s.runUntil(10*time.Second, "another leader", func() bool { return s.findLeader(0) > 1 })
 }
 
-// The only write belongs to group 1. Node 3 notices that its disk hangs only if it is a member of that group.
+// The only write belongs to group 1. Unless node 3 is a member of that group, only a probe shows that its disk hangs.
 func TestIdleGroupKeepsServingReadsBesideAnIdleHungDisk(t *testing.T) {
 	checkRead := func(writtenNodes ...NodeID) error {
 		s := newSimulator(t, 1, 4)
@@ -136,5 +136,5 @@ func TestIdleGroupKeepsServingReadsBesideAnIdleHungDisk(t *testing.T) {
 		return readError
 	}
 	require.NoError(t, checkRead(1, 3, 4))
-	knownbug.ExpectFailure(t, "tcli-6", checkRead(1, 2, 4))
+	require.NoError(t, checkRead(1, 2, 4))
 }

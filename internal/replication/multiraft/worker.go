@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/transfer"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -65,6 +66,7 @@ type worker struct {
 	writeStartTicks   []int64
 	slowDiskUntilTick int64
 	stallState
+	transferView transfer.View
 
 	// replayQueue holds the replicas that wait for a step of their replay; replayStepCount steps are running.
 	replayQueue                            []*replica
@@ -205,6 +207,12 @@ func (w *worker) send(class transport.Class, m message) {
 	}
 	p := &w.packets[index]
 	previousBytes := len(p.data)
+	if class == transport.Probe && previousBytes == 0 {
+		prefix := m
+		prefix.body = padding(probePaddingBytes)
+		p.data = appendMessage(p.data, prefix)
+		previousBytes = len(p.data)
+	}
 	p.data = appendMessage(p.data, m)
 	w.sentBytes += len(p.data) - previousBytes
 	if len(p.data) >= maxPacketBytes {

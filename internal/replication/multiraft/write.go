@@ -93,7 +93,6 @@ func (w *worker) appendBatch() {
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
 	w.host.appendToLog(&w.batch, func() {
 		w.endOperation(operation)
-		w.host.syncedAt.Store(int64(w.host.getTimestamp()))
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
 			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)

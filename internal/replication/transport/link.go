@@ -40,6 +40,7 @@ var classLimits = [classCount]struct {
 }{
 	Control: {queueBytes: 4 << 20, backoffShift: 2},
 	Bulk:    {queueBytes: 64 << 20, backoffShift: 7},
+	Probe:   {queueBytes: 1 << 20, backoffShift: 2},
 }
 
 // messageQueue holds concatenated messages.
@@ -319,7 +320,7 @@ func (s *supervisor) handleDialFailure(err error) {
 // reportEvent reports changes only.
 func (s *supervisor) reportEvent(event PeerEvent, cause error) {
 	t := s.transport
-	if event == s.lastEvent || t.lifetime.Err() != nil {
+	if event == s.lastEvent || s.class == Probe || t.lifetime.Err() != nil {
 		return
 	}
 	if event != PeerReachable {

@@ -30,6 +30,8 @@ const (
 	Control Class = iota
 	// Bulk is for messages that carry entries or must stay in order with them.
 	Bulk
+	// Probe is for large messages that test the path to a peer. Their loss blocks no other class, and causes no PeerEvent.
+	Probe
 	classCount
 )
 

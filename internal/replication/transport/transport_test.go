@@ -108,8 +108,11 @@ func TestScenarioLongOutageBackoff(t *testing.T) {
 				sendSequence(sender, class, &counter, time.Second)
 				network.setConditions(networkConditions{partitioned: true})
 				sendSequence(sender, class, &counter, outage)
-				events := sender.getEvents()
-				require.Equal(t, PeerUnreachable, events[len(events)-1])
+				if events := sender.getEvents(); class == Probe {
+					require.Empty(t, events)
+				} else {
+					require.Equal(t, PeerUnreachable, events[len(events)-1])
+				}
 				network.setConditions(networkConditions{})
 				sendSequence(sender, class, &counter, attemptInterval+50*time.Millisecond)
 				requireLatestReceivedInOrder(t, receiver, counter)

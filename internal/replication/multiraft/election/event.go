@@ -46,8 +46,11 @@ type ShorterLog struct{}
 type RejectedPreVote struct{}
 
 // ForcedTransfer says that the replica has sent or obeyed a request to campaign without the leader's last entries. That leader denies
-// its vote, so the election may need the slowest voter. For timing.ProgressTicks, neither starts another, which would discard that vote.
-type ForcedTransfer struct{ IsSender bool }
+// its vote, so the election may need the slowest voter. For ElectionTicks, neither starts another, which would discard that vote.
+type ForcedTransfer struct {
+	IsSender      bool
+	ElectionTicks int64
+}
 
 func (Bootstrap) isEvent()         {}
 func (Start) isEvent()             {}

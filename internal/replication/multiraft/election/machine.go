@@ -117,9 +117,9 @@ func (m *Machine) handleEvent(event Event, view View) Action {
 		m.elapsedTicks, m.timeoutTicks = timing.ImpairedDelayTicks, 1
 	case ForcedTransfer:
 		if event.IsSender {
-			m.earliestCampaignTick = view.GetTick() + timing.ProgressTicks
+			m.earliestCampaignTick = view.GetTick() + event.ElectionTicks
 		} else {
-			m.setTimer(timing.ProgressTicks, view)
+			m.setTimer(event.ElectionTicks, view)
 		}
 	}
 	return NoAction

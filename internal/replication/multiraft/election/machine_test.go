@@ -54,7 +54,7 @@ func TestCampaignDelay(t *testing.T) {
 		"slow disk":          {func(r *testReplica) { r.isDiskSlow = true }, lastRankTicks},
 		"impaired":           {func(r *testReplica) { r.isImpaired = true }, timing.ElectionTimeoutTicks + timing.ImpairedDelayTicks},
 		"impaired, only log": {func(r *testReplica) { r.isImpaired = true; r.Step(ShorterLog{}, r) }, lastRankTicks},
-		"forced transfer":    {func(r *testReplica) { r.Step(ForcedTransfer{IsSender: true}, r) }, timing.ProgressTicks},
+		"forced transfer":    {func(r *testReplica) { r.Step(ForcedTransfer{true, timing.ProgressTicks}, r) }, timing.ProgressTicks},
 	} {
 		r := newFollower()
 		test.prepare(r)

@@ -12,10 +12,8 @@ func (Idle) GetRoundInterval(time.Time, int) time.Duration       { return 0 }
 func (Idle) BeginStage(Stage, time.Time) int                     { return 0 }
 func (Idle) EndStage(Stage, int, time.Duration)                  {}
 func (Idle) ObserveLateness(time.Duration)                       {}
-func (Idle) GetLongestWait(Stage, time.Time) time.Duration       { return 0 }
 func (Idle) IsOutlier(Stage, time.Duration) bool                 { return false }
 func (Idle) Update(time.Time)                                    {}
 func (Idle) GetProblem() string                                  { return "" }
-func (Idle) IsOnlyLogSlow() bool                                 { return false }
 func (Idle) CreateProbe(uint32, time.Time, time.Duration) []byte { return nil }
 func (Idle) HandleProbe(uint32, time.Time, []byte) []byte        { return nil }

@@ -33,16 +33,12 @@ type Health interface {
 	EndStage(stage Stage, token int, duration time.Duration)
 	// ObserveLateness reports the time by which a round has started late.
 	ObserveLateness(lateness time.Duration)
-	// GetLongestWait returns the age of the oldest pass through stage that has not ended, or 0.
-	GetLongestWait(stage Stage, now time.Time) time.Duration
 	// IsOutlier reports whether one delay of stage is far above what the peers report.
 	IsOutlier(stage Stage, delay time.Duration) bool
 	// Update is called at each tick of each worker.
 	Update(now time.Time)
 	// GetProblem returns why the node is unhealthy, or "".
 	GetProblem() string
-	// IsOnlyLogSlow reports whether the node is unhealthy because of LogStage alone.
-	IsOnlyLogSlow() bool
 	// CreateProbe returns the payload that accompanies a heartbeat to node, or nil if it got one less than minInterval ago.
 	CreateProbe(node uint32, now time.Time, minInterval time.Duration) []byte
 	// HandleProbe takes a result of CreateProbe or HandleProbe from node, and returns the reply, or nil.

@@ -54,6 +54,13 @@ const (
 	TransferTimeoutTicks = LeaseTicks
 	// TransferRetryTicks separates transfers that are not urgent.
 	TransferRetryTicks = 5 * ProgressTicks
+	// ProbeRetryTicks separates the attempts of a probe or a link check.
+	ProbeRetryTicks = LeaseTicks
+	// ProbeTimeoutTicks covers the two syncs of a probe. After it only an impaired leader goes on probing.
+	ProbeTimeoutTicks = 2 * ProgressTicks
+	// LinkCheckTicks is the interval between a leader's link checks, and LinkTimeoutTicks the time after which one has failed.
+	LinkCheckTicks   = 2 * ProgressTicks
+	LinkTimeoutTicks = ProgressTicks + 2*ProbeRetryTicks
 	// SlowCommitTicks replaces ProgressTicks while the network is delivering the entries. A successor would probably be no faster.
 	SlowCommitTicks = 5 * ProgressTicks
 	// CommitFailureMemoryTicks is how long a replica reports that it could not commit as the leader. It exceeds the transport's
