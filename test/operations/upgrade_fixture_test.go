@@ -118,8 +118,11 @@ func (f *upgradeFixture) stopAll(isKill bool) {
 }
 
 // finishUpgrade starts all nodes with program, and waits until the cluster is migrated and healthy.
-func (f *upgradeFixture) finishUpgrade(program string) {
+func (f *upgradeFixture) finishUpgrade(program string, operatorSteps ...func()) {
 	f.startWith(program, f.listIndexes()...)
+	for _, step := range operatorSteps {
+		step()
+	}
 	require.NoError(f.t, f.WaitUntilReady(f.newContext()))
 	f.waitForStatus(func(status *v1.StatusResponse) bool {
 		return status.FormatVersion == wire.LatestFormatVersion && status.Metadata.Leader != 0

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,14 +106,14 @@ func (f *upgradeFixture) testKillsUnderLoadAndDuringMigration() {
 }
 
 // killUnderLoadAndUpgrade runs disturb under load, kills all nodes, and requires that nothing is lost.
-func (f *upgradeFixture) killUnderLoadAndUpgrade(disturb func()) {
+func (f *upgradeFixture) killUnderLoadAndUpgrade(disturb func(), operatorSteps ...func()) {
 	f.addPlainVersion(10_000)
 	f.addPlainVersion(4000)
 	stopCounters, verifyCounters := f.startCounters()
 	disturb()
 	f.stopAll(true)
 	stopCounters()
-	f.finishUpgrade(f.current)
+	f.finishUpgrade(f.current, operatorSteps...)
 	verifyCounters()
 	f.verifyData()
 }
@@ -140,6 +141,20 @@ func (f *upgradeFixture) testKillDuringRepair() {
 			entries, _ := os.ReadDir(filepath.Join(wiped.DataDirectory, "shards"))
 			return len(entries) > 0
 		}, waitTimeout, time.Millisecond)
+	}, func() { f.confirmDisksBeside(wiped.ID) })
+}
+
+// confirmDisksBeside runs the upgrade step for a node that has lost its data. A group that still has the lost replica as a voter
+// gets no answer from it.
+func (f *upgradeFixture) confirmDisksBeside(wipedID uint32) {
+	f.waitForStatus(func(status *v1.StatusResponse) bool {
+		for _, node := range status.Nodes {
+			if node.Id != wipedID && strings.Contains(node.DiskProofProblem, fmt.Sprintf("wait for nodes [%d]", wipedID)) {
+				_, err := f.admin.ConfirmDisk(f.newContext(), &v1.ConfirmDiskRequest{NodeId: node.Id})
+				f.t.Logf("confirm-disk %d: %v", node.Id, err) // The next status shows whether it must be repeated.
+			}
+		}
+		return status.IsHealthy
 	})
 }
 
