@@ -163,9 +163,7 @@ func TestRemovedMajorityKeepsARevocationUncertainUntilItIsDeclaredStopped(t *tes
 			node.stop()
 			c.removeNode(&rootdiffv1.RemoveRequest{NodeId: node.getID()})
 		}
-		c.revokeReader()
-		time.Sleep(2 * revocationDelay)
-		status := c.checkRevocation(0)
+		status := c.revokeReader()
 		require.False(t, status.IsCertain)
 		require.Zero(t, status.RemainingWaitMs)
 		for _, node := range followers {
@@ -180,12 +178,10 @@ func TestLaterRevocationDoesNotDelayAnEarlierOne(t *testing.T) {
 		c, node, _ := startTokenCluster(t)
 		node.stop()
 		version := c.revokeReader().TokensVersion
-		time.Sleep(revocationDelay / 2)
+		time.Sleep(livenessTimeout)
 		_, err := c.getMetadataLeader().getAdmin().CreateToken(c.newContext(testTimeout), &rootdiffv1.CreateTokenRequest{Name: "reader", Rights: []string{"read"}})
 		require.NoError(t, err)
-		laterVersion := c.revokeReader().TokensVersion
-		time.Sleep(revocationDelay / 2)
-		require.True(t, c.checkRevocation(version).IsCertain)
-		require.False(t, c.checkRevocation(laterVersion).IsCertain)
+		require.EqualValues(t, revocationDelay.Milliseconds(), c.revokeReader().RemainingWaitMs)
+		require.LessOrEqual(t, int64(c.checkRevocation(version).RemainingWaitMs), (revocationDelay - livenessTimeout).Milliseconds())
 	})
 }
