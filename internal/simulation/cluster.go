@@ -45,6 +45,8 @@ type Config struct {
 	Zones []string
 	// AllowsPanics makes the panic of a node only an exit. Otherwise it fails the test too, whatever the exit handler does.
 	AllowsPanics bool
+	// KeepsWriteOrder is that of each disk.Disk.
+	KeepsWriteOrder bool
 	// ConfigureNode, if set, is called before each start of a node.
 	ConfigureNode func(index int, config *server.Config)
 }

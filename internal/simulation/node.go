@@ -57,6 +57,7 @@ func (c *Cluster) addNode() int {
 	index := len(c.nodes)
 	n := &node{index: index, disk: disk.New(), host: c.network.AddHost(index), log: c.createLog(fmt.Sprintf("node%d.log", index+1))}
 	n.GRPCAddress, n.HTTPAddress = fmt.Sprintf("%s:%d", nodeHost, firstPort+2*index), fmt.Sprintf("%s:%d", nodeHost, firstPort+2*index+1)
+	n.disk.KeepsWriteOrder = c.config.KeepsWriteOrder
 	if len(c.config.Zones) > 0 {
 		n.Zone = c.config.Zones[index%len(c.config.Zones)]
 	}

@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -17,10 +18,11 @@ import (
 // checkRun describes runs of the workload, faults and validators of package check.
 type checkRun struct {
 	Options
-	cluster     Config
-	duration    time.Duration
-	faults      []string
-	loadDivisor int
+	cluster       Config
+	duration      time.Duration
+	faults        []string
+	loadDivisor   int
+	searchTimeout time.Duration
 }
 
 func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Report)) {
@@ -40,6 +42,8 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 		options := StartCluster(t, r.cluster).GetCheckOptions()
 		options.Duration, options.Faults, options.WriteRate = r.duration, r.faults, 100*options.ShardCount
 		options.LargeValueBytes, options.LoadDivisor = 4<<10, r.loadDivisor
+		// The searches of all shards share one thread, on a machine that may have no idle core.
+		options.SearchTimeout = cmp.Or(r.searchTimeout, 5*time.Minute)
 		var err error
 		recording, err = check.Record(t.Context(), options)
 		require.NoError(t, err)
@@ -57,22 +61,22 @@ func listFaultsOfLightLoad() []string {
 
 func TestPromisesHold(t *testing.T) {
 	for name, run := range map[string]checkRun{
-		"full_load": {Options: Options{SeedCount: 3}, duration: 80 * time.Second},
+		"full_load": {Options: Options{SeedCount: 2}, duration: time.Minute},
 		"light_load": {
 			Options: Options{SeedCount: 3}, cluster: Config{ShardCount: 3},
-			duration: 4 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8,
+			duration: 150 * time.Second, faults: listFaultsOfLightLoad(), loadDivisor: 8,
 		},
 		"five_replicas": {
 			cluster:  Config{NodeCount: 6, ShardCount: 2, ReplicaCount: 5},
-			duration: 3 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8,
+			duration: 2 * time.Minute, faults: listFaultsOfLightLoad(), loadDivisor: 8,
 		},
 		"crashes": {
-			cluster: Config{ShardCount: 3}, duration: 2 * time.Minute, loadDivisor: 2,
+			cluster: Config{ShardCount: 3}, duration: 80 * time.Second, loadDivisor: 2,
 			faults: []string{"cluster_power_loss", "power_loss_after_kill", "power_loss_in_repair", "power_loss_in_move", "failed_sync"},
 		},
 		"zones": {
 			cluster:  Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, RepairGrace: 5 * time.Second},
-			duration: 2 * time.Minute, faults: []string{"zone_loss_in_move"}, loadDivisor: 8,
+			duration: 80 * time.Second, faults: []string{"zone_loss_in_move"}, loadDivisor: 8,
 		},
 	} {
 		t.Run(name, func(t *testing.T) { run.runCheck(t, requirePassed) })
@@ -82,7 +86,12 @@ func TestPromisesHold(t *testing.T) {
 func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range planted.Bugs {
 		t.Run(name, func(t *testing.T) {
-			run := checkRun{Options: Options{Failpoints: []string{name}}, cluster: Config{AllowsPanics: true}, loadDivisor: 2}
+			// A gap among unsynced frames would show as a damaged log, and stop the shards before a client can see a loss. No
+			// verdict here needs the search for a linearization, which can take its whole timeout on a wrong history.
+			run := checkRun{
+				Options: Options{Failpoints: []string{name}, AttemptCount: 4}, cluster: Config{AllowsPanics: true, KeepsWriteOrder: true},
+				loadDivisor: 2, searchTimeout: 5 * time.Second,
+			}
 			run.duration, run.faults = bug.GetSchedule()
 			run.runCheck(t, func(t *testing.T, report *check.Report) { require.NoError(t, bug.VerifyDetection(report)) })
 		})

@@ -12,7 +12,9 @@ import (
 func TestSeedRepeatsItsRun(t *testing.T) {
 	t.Parallel()
 	getProgress := func(seed uint64) string {
-		return regexp.MustCompile(`\S+ of virtual time, .*`).FindString(runSeed(t, "TestFollowerCopyEqualsTheWrites", seed, nil))
+		output, err := runSeed(t, "TestFollowerCopyEqualsTheWrites", seed, nil)
+		require.NoError(t, err)
+		return regexp.MustCompile(`\S+ of virtual time, .*`).FindString(output)
 	}
 	first := getProgress(*firstSeedFlag)
 	require.Equal(t, first, getProgress(*firstSeedFlag))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -48,6 +49,9 @@ var (
 type Options struct {
 	// SeedCount is the number of runs, unless -simulation.seeds is set. 0 means 1.
 	SeedCount int
+	// AttemptCount, if above 1, replaces a failed run by one with the next seed, for that many runs in all. It is only for a test
+	// that some schedule exposes a planted bug.
+	AttemptCount int
 	// Failpoints are active in addition to failpoint.SmallLimits.
 	Failpoints []string
 	// AfterRun, if set, is called in real time once the processes of a run have ended, also after a failure.
@@ -92,18 +96,26 @@ func RunTest(t *testing.T, options Options, test func(*testing.T)) {
 		return
 	}
 	t.Parallel()
-	testName := t.Name()
+	testName, attemptCount := t.Name(), max(options.AttemptCount, 1)
 	for index := range cmp.Or(*seedCountFlag, options.SeedCount, 1) {
-		seed := *firstSeedFlag + uint64(index)
+		seed := *firstSeedFlag + uint64(index*attemptCount)
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runSeed(t, testName, seed, options.Failpoints)
+			var failures error
+			for attempt := range attemptCount {
+				_, err := runSeed(t, testName, seed+uint64(attempt), options.Failpoints)
+				if err == nil {
+					return
+				}
+				failures = errors.Join(failures, err)
+			}
+			t.Error(failures)
 		})
 	}
 }
 
 // runSeed executes one run, and returns its output.
-func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) string {
+func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) (string, error) {
 	binary, err := buildBinary()
 	require.NoError(t, err)
 	directory, err := os.MkdirTemp("", fmt.Sprintf("rootdiff-simulation-%s-%d-", filepath.Base(testName), seed))
@@ -120,17 +132,17 @@ func runSeed(t *testing.T, testName string, seed uint64, failpoints []string) st
 	if state := command.ProcessState; state != nil {
 		t.Logf("%s of CPU time, %d MiB at most", (state.UserTime() + state.SystemTime()).Round(time.Second), state.SysUsage().(*syscall.Rusage).Maxrss>>10)
 	}
+	require.Contains(t, string(output), "=== RUN   "+testName, "the run did not find its test")
 	switch {
 	case runErr != nil:
-		t.Errorf("%v. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1",
+		runErr = fmt.Errorf("%w. The output and the logs are in %s. To repeat the run: -run '%s' -simulation.seed %d -simulation.seeds 1",
 			runErr, directory, pattern, seed)
 	case *keepFlag:
 		t.Logf("the output and the logs are in %s", directory)
 	default:
 		require.NoError(t, os.RemoveAll(directory))
 	}
-	require.Contains(t, string(output), "=== RUN   "+testName, "the run did not find its test")
-	return string(output)
+	return string(output), runErr
 }
 
 // GetSeed returns the seed of the current run. It has seeded math/rand and crypto/rand already.

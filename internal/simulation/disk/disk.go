@@ -70,7 +70,10 @@ func (n *inode) visitFiles(prefix string, visit func(path string, file *inode)) 
 
 // Disk implements vfs.FS for a node, and check.Disk for the injector of faults. It is safe for concurrent use.
 type Disk struct {
-	mutex sync.Mutex // Guards all fields and inodes. It is not held during a latency or a stall.
+	// KeepsWriteOrder keeps a power loss from dropping a page of a file and not a later one. It is set before any use.
+	KeepsWriteOrder bool
+
+	mutex sync.Mutex // Guards the fields below and all inodes. It is not held during a latency or a stall.
 	root  *inode
 	// changes has the unsynced changes of directories, oldest first.
 	changes []*directoryChange
@@ -154,7 +157,7 @@ func (d *Disk) CutPower() string {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	changeCount, writeCount := d.dropUnsyncedChanges(), 0
-	d.root.visitFiles("", func(_ string, file *inode) { writeCount += file.dropUnsyncedWrites() })
+	d.root.visitFiles("", func(_ string, file *inode) { writeCount += file.dropUnsyncedWrites(d.KeepsWriteOrder) })
 	return fmt.Sprintf("%d writes and %d changes of directories", writeCount, changeCount)
 }
 

@@ -36,22 +36,22 @@ func (n *inode) undoWrites(writes []*unsyncedWrite) {
 	}
 }
 
-// dropUnsyncedWrites leaves none of them, or a prefix whose last write is torn, or a random subset of their pages. It
-// returns the number of writes that it may have affected.
-func (n *inode) dropUnsyncedWrites() int {
+// dropUnsyncedWrites leaves none of them, or a prefix whose last write is torn, or unless keepsOrder a random subset of
+// their pages. It returns the number of writes that it may have affected.
+func (n *inode) dropUnsyncedWrites(keepsOrder bool) int {
 	writes := slices.DeleteFunc(n.unsyncedWrites, func(write *unsyncedWrite) bool { return time.Since(write.writtenAt) > writebackDelay })
 	n.unsyncedWrites = nil
 	if len(writes) == 0 {
 		return 0
 	}
-	switch rand.IntN(4) {
-	case 0:
+	switch choice := rand.IntN(4); {
+	case choice == 0:
 		writes = writes[rand.IntN(len(writes)):]
 		n.undoWrites(writes[1:])
 		torn := slices.Clone(n.data[writes[0].offset:][:rand.IntN(writes[0].length)])
 		n.undoWrites(writes[:1])
 		n.data = writeBytes(n.data, writes[0].offset, torn)
-	case 1:
+	case choice == 1 && !keepsOrder:
 		cached := slices.Clone(n.data)
 		n.undoWrites(writes)
 		for offset := 0; offset < len(cached); offset += pageBytes {

@@ -117,7 +117,7 @@ func (f *file) Sync() error {
 		d.sleep(f.name, syncLatency)
 		if d.failedSync == "" && !isVolatile(f.name) && (d.faults[check.FaultFailedSync] || d.faults[check.FaultFailedFlush] && isShardFile) {
 			d.failedSync = f.name
-			f.node.dropUnsyncedWrites()
+			f.node.dropUnsyncedWrites(d.KeepsWriteOrder)
 			return syscall.EIO
 		}
 		f.node.unsyncedWrites = slices.DeleteFunc(f.node.unsyncedWrites, func(write *unsyncedWrite) bool { return write.sequence <= sequence })

@@ -319,8 +319,8 @@ type History struct {
 	IsShared bool
 	// IsExternal means that the run did not control the cluster.
 	IsExternal bool
-	// IsSimulated means that the cluster ran in virtual time.
-	IsSimulated bool
+	// SearchTimeout is that of Options.
+	SearchTimeout time.Duration
 
 	// Initial and Final are indexed by shard. Final is empty if it could not be read.
 	Initial, Final  []Snapshot

@@ -52,7 +52,9 @@ type Options struct {
 	LargeValueBytes int
 	// LoadDivisor, if above 1, divides the rate of writes and reads from the first fault on, which makes a simulated fault cheaper.
 	LoadDivisor int
-	Progress    io.Writer
+	// SearchTimeout bounds the search for a linearization, in real time. 0 means 20 s.
+	SearchTimeout time.Duration
+	Progress      io.Writer
 
 	// These fields describe a local cluster. Empty Faults means all that Binary supports.
 	Binary                  string
@@ -213,7 +215,7 @@ func newRun(options Options) *run {
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
-	r.history.IsSimulated = r.Cluster != nil
+	r.history.SearchTimeout = r.SearchTimeout
 	return r
 }
 

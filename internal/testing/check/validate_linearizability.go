@@ -12,11 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-const (
-	linearizabilityTimeout = 20 * time.Second
-	// simulatedTimeoutFactor allows for the searches of all shards sharing one thread, on a machine without idle cores.
-	simulatedTimeoutFactor = 15
-)
+const linearizabilityTimeout = 20 * time.Second
 
 // narrowedReturnCounts has the returnCount of each search on narrowed intervals; see checkOperations.
 var narrowedReturnCounts = []int{64, 512}
@@ -165,10 +161,7 @@ func describeIllegalHistory(operations []porcupine.Operation, timeout time.Durat
 func validateLinearizability(m *model, verdict *Verdict) {
 	var workers sync.WaitGroup
 	violations := make([]string, len(m.shards))
-	totalReadCount, timeout := 0, linearizabilityTimeout
-	if m.IsSimulated {
-		timeout *= simulatedTimeoutFactor
-	}
+	totalReadCount, timeout := 0, cmp.Or(m.SearchTimeout, linearizabilityTimeout)
 	for shard, s := range m.shards {
 		operations, readCount := s.listRegisterOperations()
 		verdict.CheckedCount += len(operations)
