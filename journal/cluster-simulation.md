@@ -36,7 +36,7 @@ What made runs of one seed differ, found by comparing traces of the draws:
 | A context cancels its children in the order of a map with pointer keys | Such keys all collide. Tables of 32,768 slots overflowed a counter, so the limit is 7,168 entries |
 
 Preemption in the cleaning of the timer heap was a wrong guess: its patch changed nothing measurable.
-**Replay is not yet exact.** The short test repeats, but of two seeds with two minutes of power losses under the checker's load, one
+**Replay is not yet exact.** The short test repeated on 20 of 20 seeds, but of two seeds with two minutes of power losses under the checker's load, one
 repeated all 8.4 million switches and one diverged. The cause is unknown.
 
 ## Cost and coverage
@@ -65,5 +65,9 @@ On the first seed each of the 18 gave its expected verdicts, after three changes
 finds stale reads, since the search for a linearization did not end in 5 minutes. The third is the renamed service above.
 
 On the second seed `acknowledge_before_fsync` survived four power losses, because a write was at risk for 1 ms. Syncs now block for up to
-100 ms before a power loss. All of three seeds then failed, but two without a verdict on `writes_durable`. The search can also take its whole
-timeout on the history of a planted bug. So CI runs the planted bugs on real processes only.
+100 ms before a power loss. All of three seeds then failed, but two without a verdict on `writes_durable`: the shards stopped. The likely cause is that a
+random subset of many unsynced frames looks like a damaged log, so the runs with planted bugs use disks that keep the order of writes.
+Their search for a linearization gets 5 s, since it can take its whole timeout on a wrong history.
+
+With those changes 17 of 18 were found on a third seed, and `hold_keeps_only_reported_root` on the next. Any edit of the source changes
+every schedule, so the test tries up to six seeds per bug. Tests of the correct product never repeat a run.

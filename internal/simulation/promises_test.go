@@ -89,7 +89,7 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 			// A gap among unsynced frames would show as a damaged log, and stop the shards before a client can see a loss. No
 			// verdict here needs the search for a linearization, which can take its whole timeout on a wrong history.
 			run := checkRun{
-				Options: Options{Failpoints: []string{name}, AttemptCount: 4}, cluster: Config{AllowsPanics: true, KeepsWriteOrder: true},
+				Options: Options{Failpoints: []string{name}, AttemptCount: 6}, cluster: Config{AllowsPanics: true, KeepsWriteOrder: true},
 				loadDivisor: 2, searchTimeout: 5 * time.Second,
 			}
 			run.duration, run.faults = bug.GetSchedule()
