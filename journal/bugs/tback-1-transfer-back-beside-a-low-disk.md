@@ -1,4 +1,4 @@
-# tback-1: a node that loses large packets gets its shards back beside a low disk (open)
+# tback-1: a node that loses large packets gets its shards back beside a low disk
 
 - **Found by:** an independent tester of the fixes of yields (a model).
 - **Symptom:** One peer was below its disk reserve, and the other's syncs took 450 ms. Some keys took no write for the whole 24 s, in which the node yielded 40 times.
@@ -6,3 +6,5 @@
 - **Fix:** None tried.
 - **Test:** `TestSlowSuccessorDoesNotTransferBackBesideAPeerThatAvoidsLeadership` expects the failure.
 - **Cost:** None.
+
+**Resolution.** A transfer needs a target that has just exchanged large packets with a quorum. The test is an assertion. See [the design record](../leadership.md).

@@ -1,4 +1,4 @@
-# tcli-6: two hung disks stop reads if a write arrives within 10 s (partly open)
+# tcli-6: two hung disks stop reads if a write arrives within 10 s
 
 - **Found by:** an independent tester of the fixes of the client and the command line (a model). The last release has it too.
 - **Symptom:** The shards that those nodes led lost their leaders.
@@ -8,3 +8,5 @@
 - **Test:** `TestLeaderKeepsServingReadsIfNoQuorumCanStoreVotes/two_hung_disks`.
 - **Cost:** A handover that needs a slow voter waits for up to one of its syncs. Two hung nodes of three now keep hearing each other, so neither is an outlier and both pass `/readyz`; `status --check` fails.
 - **Still open:** A follower's node that has no write does not know that its disk hangs. Only a write can show it, so the leader would have to request one before each handover. `TestIdleGroupKeepsServingReadsBesideAnIdleHungDisk` expects that failure. A disk that hangs just before the vote is [ttiming-5](ttiming-5-disks-fill-during-a-handover.md).
+
+**Resolution.** Each voter of the new quorum syncs its log for a probe before the transfer, so `flagSyncOverdue` is deleted. The test is an assertion, and `TestLeadershipStaysWithoutAQuorumOfWorkingDisks` covers whole clusters. See [the design record](../leadership.md).

@@ -9,3 +9,5 @@
 
 **A second symptom.** With syncs of 1.5 s, no other node may lead at all within 20 s. Of 40 random streams, 1 showed that before joint consensus and 2 after it; the size of a stored record is enough to select another stream.
 The expected-failure test aborted on this symptom, and now reports it as the bug. A fix must remove both.
+
+**Resolution.** A transfer needs a target that has just exchanged large packets with a quorum, and the election after a forced transfer gets time in proportion to that probe. Both symptoms fail the test, which passes in 40 of 40 streams. See [the design record](../leadership.md).
