@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The shard's state machine](shard-state-machine.md): sessions and the shard clock.
 - [Peer transport](peer-transport.md): detecting failed connections.
 - [Raft's observer](raft-observer.md): separating Raft from admission and health.
+- [Leadership](leadership.md): one rule for transfers, and the probe.
 - [Joint consensus](joint-consensus.md): moves that survive the loss of a zone.
 - [State transfer](state-transfer.md): bringing a new or returning replica up to date.
 - [Restart recovery](restart-recovery.md): restarting on a disk that may be old.
@@ -103,6 +104,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Tests and reviews
 
 - [Checking the promises](promise-check.md): the checker, and what each round found.
+- [The cluster simulation](cluster-simulation.md): a whole cluster in virtual time.
 - [Separate machines](separate-machines.md): the checker with real power losses and partitions.
 - [Failure scenarios](failure-scenarios.md): fault suites on real processes.
 - [Design review](design-review.md): model-labelled findings on the design.
