@@ -176,7 +176,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 	heartbeat := &rootdiffv1.GroupHeartbeat{
 		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive,
 		Shards:        mergeShards(m.assignedShards, m.followedShards),
-		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, AllowsResnapshot: options.AllowResnapshot, DefersConfirmation: options.DeferConfirmation,
+		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, DefersConfirmation: options.DeferConfirmation,
 		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
 	}
 	for _, startedAt := range m.handlerStarts {

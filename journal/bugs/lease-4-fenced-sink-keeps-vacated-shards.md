@@ -5,4 +5,4 @@
 - **Cause:** The restored cluster has no stored cursor that it could refuse, and assigned vacated shards only with `AllowResnapshot`.
 - **Fix:** `FencedSink` also declares that a snapshot removes the shard's other keys, so it gets them too.
 - **Test:** `TestFencedSinkGetsTheVacatedShardsWithoutAllowResnapshot`.
-- **Limit:** An exclusive group without `AllowResnapshot` declares nothing about snapshots. Empty its copy after a restore, to any shard count.
+- **The rest of the kind:** an exclusive group without `AllowResnapshot` kept the same rows. It gets a snapshot of every other shard without asking, so the option never protected it. Every group with stored cursors now gets the vacated shards, and the heartbeat's `allows_resnapshot` is gone. Test: `TestVacatedShardsAreAssignedUntilTheirSnapshotsAreConfirmed`.

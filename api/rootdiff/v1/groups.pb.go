@@ -165,8 +165,7 @@ type GroupHeartbeat struct {
 	ProcessId   uint64 `protobuf:"fixed64,17,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	AnswerCount uint64 `protobuf:"varint,18,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
 	// As in FollowRequest.
-	HasFencedSink    bool `protobuf:"varint,19,opt,name=has_fenced_sink,json=hasFencedSink,proto3" json:"has_fenced_sink,omitempty"`
-	AllowsResnapshot bool `protobuf:"varint,20,opt,name=allows_resnapshot,json=allowsResnapshot,proto3" json:"allows_resnapshot,omitempty"`
+	HasFencedSink bool `protobuf:"varint,19,opt,name=has_fenced_sink,json=hasFencedSink,proto3" json:"has_fenced_sink,omitempty"`
 	// With stores_cursors: the leases that the member has adopted, each until a heartbeat with is_ended is answered.
 	// Otherwise: the shards of a member that confirms its batches separately.
 	Leases []*HeldLease `protobuf:"bytes,21,rep,name=leases,proto3" json:"leases,omitempty"`
@@ -314,13 +313,6 @@ func (x *GroupHeartbeat) GetAnswerCount() uint64 {
 func (x *GroupHeartbeat) GetHasFencedSink() bool {
 	if x != nil {
 		return x.HasFencedSink
-	}
-	return false
-}
-
-func (x *GroupHeartbeat) GetAllowsResnapshot() bool {
-	if x != nil {
-		return x.AllowsResnapshot
 	}
 	return false
 }
@@ -749,7 +741,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\x9a\x06\n" +
+	"\x16ConfirmCursorsResponse\"\xf3\x05\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -770,14 +762,13 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x11 \x01(\x06R\tprocessId\x12!\n" +
 	"\fanswer_count\x18\x12 \x01(\x04R\vanswerCount\x12&\n" +
-	"\x0fhas_fenced_sink\x18\x13 \x01(\bR\rhasFencedSink\x12+\n" +
-	"\x11allows_resnapshot\x18\x14 \x01(\bR\x10allowsResnapshot\x12.\n" +
+	"\x0fhas_fenced_sink\x18\x13 \x01(\bR\rhasFencedSink\x12.\n" +
 	"\x06leases\x18\x15 \x03(\v2\x16.rootdiff.v1.HeldLeaseR\x06leases\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x16 \x01(\bR\tisStalled\x12\x17\n" +
 	"\ais_last\x18\x17 \x01(\bR\x06isLast\x12.\n" +
 	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessId\x12/\n" +
-	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmationJ\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmationJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\tHeldLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +

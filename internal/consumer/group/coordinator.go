@@ -136,7 +136,7 @@ func (g *group) admitMember(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCou
 	}
 	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; !hasEnded {
 		err := g.adoptMode(heartbeat, now)
-		if err == nil && clearsVacatedShards(heartbeat) {
+		if err == nil && heartbeat.StoresCursors {
 			err = g.addVacatedShards(heartbeat.Prefixes, formerShardCounts)
 		}
 		if err != nil || !heartbeat.StoresCursors {

@@ -110,11 +110,6 @@ func (g *group) addState(shard *peerpb.GroupShard) *shardState {
 	return state
 }
 
-// clearsVacatedShards reports whether the member has declared that a snapshot removes the other keys of its shard.
-func clearsVacatedShards(heartbeat *rootdiffv1.GroupHeartbeat) bool {
-	return heartbeat.AllowsResnapshot || heartbeat.HasFencedSink
-}
-
 // addVacatedShards adds the shards that could hold keys with prefixes only before a restore.
 func (g *group) addVacatedShards(prefixes [][]byte, formerShardCounts []uint32) error {
 	if len(formerShardCounts) == g.formerCountLength {

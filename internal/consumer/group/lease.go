@@ -200,7 +200,7 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 			indexes = append(indexes, index)
 		}
 	}
-	if clearsVacatedShards(heartbeat) && g.isLive(heartbeat.Member, now) {
+	if heartbeat.StoresCursors && g.isLive(heartbeat.Member, now) {
 		for index := len(g.shards); index < len(g.states); index++ {
 			if state := g.states[index]; state.Cursor == "" && (state.Holder == heartbeat.Member || !g.isLive(state.Holder, now)) {
 				indexes = append(indexes, index)

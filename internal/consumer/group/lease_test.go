@@ -262,11 +262,10 @@ func TestVacatedShardsAreAssignedUntilTheirSnapshotsAreConfirmed(t *testing.T) {
 	h := newHarness(t, 2)
 	h.topology.FormerShardCounts = []uint32{1, 4}
 	other := h.startProcess("other", false)
-	require.Equal(t, []uint32{0, 1}, other.shards)
+	require.Equal(t, []uint32{0, 1, 2, 3}, other.shards)
 	other.leave()
 	for _, expected := range [][]uint32{{0, 1, 2, 3}, {0, 1, 3}, {0, 1}} {
 		p := h.newProcess("a", false)
-		p.allowsResnapshot = true
 		h.runProcesses(2*recoveryDuration, p)
 		require.Equal(t, expected, p.shards)
 		if len(expected) > 2 {

@@ -57,7 +57,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		if heartbeat.ProcessId == 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "stores_cursors is set: expected a process_id other than 0")
 		}
-		valid.StoresCursors, valid.HasFencedSink, valid.AllowsResnapshot = true, heartbeat.HasFencedSink, heartbeat.AllowsResnapshot
+		valid.StoresCursors, valid.HasFencedSink = true, heartbeat.HasFencedSink
 		valid.ProcessId, valid.AnswerCount, valid.DefersConfirmation = heartbeat.ProcessId, heartbeat.AnswerCount, heartbeat.DefersConfirmation
 		valid.NeedsLeases, valid.IsLast = heartbeat.NeedsLeases, heartbeat.IsLast
 	}
@@ -105,7 +105,7 @@ func checkCursorBytes(heartbeat *rootdiffv1.GroupHeartbeat, cursors []string, to
 		return err
 	}
 	limitBytes := maxLeasesPerShard * len(shards) * (cursorBytes + 2*wire.MaxKeyBytes)
-	if heartbeat.IsConfirmation || clearsVacatedShards(heartbeat) && len(topology.FormerShardCounts) > 0 {
+	if heartbeat.IsConfirmation || heartbeat.StoresCursors && len(topology.FormerShardCounts) > 0 {
 		limitBytes = max(limitBytes, minConfirmationLimitBytes)
 	}
 	return wire.CheckSize("size in bytes of the cursors", sentBytes, limitBytes)

@@ -88,16 +88,16 @@ func (h *harness) getCommittedShard(index int) *peerpb.GroupShard {
 
 // process is one run of a member with stored cursors and deferred confirmation.
 type process struct {
-	h                          *harness
-	member                     string
-	id, answerCount            uint64
-	isFenced, allowsResnapshot bool
-	replacedID                 uint64
-	isStalled                  bool
-	defersConfirmation         bool
-	leases                     wire.LeaseTable
-	shards                     []uint32
-	blockers                   []*rootdiffv1.BlockingMember
+	h                  *harness
+	member             string
+	id, answerCount    uint64
+	isFenced           bool
+	replacedID         uint64
+	isStalled          bool
+	defersConfirmation bool
+	leases             wire.LeaseTable
+	shards             []uint32
+	blockers           []*rootdiffv1.BlockingMember
 }
 
 func (h *harness) newProcess(member string, isFenced bool) *process {
@@ -123,7 +123,7 @@ func (h *harness) runProcesses(duration time.Duration, processes ...*process) {
 
 func (p *process) buildHeartbeat() *rootdiffv1.GroupHeartbeat {
 	heartbeat := &rootdiffv1.GroupHeartbeat{Member: p.member, StoresCursors: true, HasFencedSink: p.isFenced, ProcessId: p.id, AnswerCount: p.answerCount,
-		AllowsResnapshot: p.allowsResnapshot, IsStalled: p.isStalled, ReplacedProcessId: p.replacedID, DefersConfirmation: p.defersConfirmation}
+		IsStalled: p.isStalled, ReplacedProcessId: p.replacedID, DefersConfirmation: p.defersConfirmation}
 	p.leases.AddToHeartbeat(heartbeat, true)
 	for _, lease := range heartbeat.Leases {
 		if !lease.IsEnded {
