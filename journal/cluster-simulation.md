@@ -13,7 +13,7 @@ time, and six runs of one seed gave six traces.
 | Option | Result |
 |---|---|
 | A durable mutex type under a build tag, and an injected clock | Not built. It edits 64 files, and misses the mutexes that gRPC, `net/http` and `crypto/tls` hold during I/O. It has no pause. A kill would be a graceful stop against dead I/O, which runs code that a killed process never runs. In a bubble `time.Now` has no monotonic reading, so a jump of the wall clock cannot be expressed |
-| **An overlay of the runtime** | About 140 lines and 35 small patches, in `internal/simulation/process`. The product gained `server.Environment` and a read pool per node, and nothing on its data path |
+| **An overlay of the runtime** | 148 lines and 42 small patches, in `internal/simulation/process`. The product gained `server.Environment` and a read pool per node, and nothing on its data path |
 | Pebble's `MemFS` | Not used: we need torn writes, renames that are atomic at a power loss, and faults per operation |
 | A second workload and set of faults | Not built. `check` has a `Cluster` interface instead, so its actors, faults and validators run on both |
 
@@ -47,13 +47,13 @@ repeated all 8.4 million switches and one diverged. The cause is unknown.
 | The checker's, divided by 8 | 0.5 s | 2.3 GiB after 4 minutes |
 | The checker's | 1.0 to 1.8 s | 1.9 GiB after 80 s |
 
-The profile is flat. One seed of each test executes 83% of the 28,207 handwritten statements of the node and the client, and 73% with
+The profile is flat. One seed of each test executes 83% of the 28,207 handwritten statements of the node and the client, and 71% with
 the command line and its tools, which it does not run. The gateway has 51%. Computation takes no virtual time and sockets have no TCP
 statistics, so overload and the uses of those statistics still need real processes.
 
 ## Findings
 
-- Twelve runs of all fault kinds, with 323 faults and 341,746 acknowledged writes, violated no promise.
+- Twelve runs, with 323 faults and 341,746 acknowledged writes, violated no promise.
 - `cluster init` returned, and the status was healthy, while a joint metadata group still needed its founder. Erasing that disk stopped
   the group on 12 of 12 seeds.
 - The checker's group members were no longer cut off after a service was renamed. Two planted bugs showed that.
