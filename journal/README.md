@@ -100,6 +100,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [The baseline](baseline.md): the commit that speed work is compared with.
 - [The etcd comparison](etcd-comparison.md): the same load and checks on etcd.
 - [Figures of the first release](first-release-figures.md): runs up to 0.1.0.
+- [Figures of the later releases](second-release-figures.md): runs from 46be621 to 8e7ec58.
+- [Honest benchmarks](honest-benchmarks.md): sustained runs, spread displays, sinks and Valkey.
 
 ## Tests and reviews
 

@@ -18,3 +18,12 @@ Its sync capacity is therefore about 300,000 writes/s. The VM waited for its hos
 The tag first went on `abe7ce7`, a few commits earlier, on the strength of one run of 10 s at 100,000 writes/s. That commit then lost a
 node in all seven longer comparison runs: while the log copied a group's entries forward, Raft could see the copy half done. `a7d7017` is the fix.
 One short run was no evidence.
+
+## How its workloads differ
+
+The baseline runs its own, older `bench`, whose workloads are easier:
+
+- `peak`, `storm` and `failover` have `quiet`'s traffic, and 5 million records. `storm` pauses its load, and `failover` has only `kill` and `pause`.
+- `catch-up` writes the missed history in one burst, and its consumers share their roots. There is no `real-size`.
+- The writers share the consumers' process, so write p99 includes their wait for it.
+- A timeout leaves no result.

@@ -56,3 +56,41 @@ too.** Part of that gain is that more puts of hot keys are merged on the client.
 
 `peak --rate 250000 --batch-size 4096 --lanes 2 --linger 150ms --duration 12s` got 18 of 32 cores on a busy machine. It kept up with 243,000 writes/s at 60 µs in the members
 and 14 µs in the generator per write, with exact copies, but failed with an apply p99 of 1.8 s. That cost suggests up to 430,000 writes/s on 32 free cores; this was not measured.
+
+## Resulting settings and differences
+
+| Setting | Default | Why |
+|---|---|---|
+| `--clusters` | 20 independent clusters of 3 processes; keys are hashed over them | One cluster applies writes on one goroutine |
+| `--batch-size`, `--linger` | Transactions of up to 128 keys, which wait up to 50 ms to fill | Capacity needs full batches. Use `--linger 0` to compare write latency |
+| `--lanes` | 1 transaction at a time per cluster and writer, sent to the leader | It keeps each key's order. More lanes divide the keys, which atomic batches forbid |
+| Writers | A transaction that has waited 500 ms is sent again as soon as another member leads. A comparison on a key of the lane voids the earlier attempt | A paused or isolated leader returns no error, and forwards the request when it is back |
+| Consumers | One streamed range read, then one prefix watch, per consumer and cluster, spread over the members; previous values for billing only. At most 6 range reads per cluster run at once | etcd has no admission control for them |
+| `--member-flag` | Backend commits every 500 ms or 50,000 operations, a 32 GiB quota, 2,000 entries kept for followers, periodic compaction at `--retention` | Every transaction is still synced to the log |
+| `--node-env` | `GOGC=200`, `GOMAXPROCS` of 4 or the cores per cluster, `GOMEMLIMIT` at 3/4 of `--max-node-memory` | |
+| `--max-node-memory`, `--max-total-memory` | 8 GiB of anonymous memory per member, 96 GiB in all with the load's, which suits a machine of 128 GiB. Beyond them a watchdog process kills the members, and the run fails with its figures so far. Linux only | etcd's memory for lagging watchers is unbounded |
+
+The comparison differs from rootdiff's runs in these ways:
+
+| Difference | Favours |
+|---|---|
+| No doorbells. `peak`'s consumers watch only their own keys, and `hot-shard`'s plain subscribers do nothing | etcd |
+| A put replaces an earlier put of its key in the same transaction, since etcd refuses both. Both count as writes, and the conditions of both are dropped. Any other condition is a nested transaction | etcd |
+| A fleet has at most one active member per cluster, and there are at most as many stalled consumers as clusters | etcd |
+| Watchers receive every event, not net changes. That is how etcd works. `--catch-up-by-range` reads all keys instead, which misses deletes | rootdiff |
+| With 20 shards, the most popular key's cluster takes about 8% of the writes. `--keys uniform` removes that | rootdiff |
+| A "node" in a fault is the members that one of 5 machines would hold. Memory figures are those of the largest member | Neither |
+
+`large-cluster`, `real-size` and `offline-hour` are refused. `failover` leaves out `slow-disk` and `packet-loss`, isolates a node as `--isolation packets` does, and needs `ip` too. Some measures have no meaning for etcd, or another:
+
+| Measure | For etcd |
+|---|---|
+| Doorbell latency, `first_doorbells_seconds`, `*_latest_root_seconds` | None. The report leaves out the first; ignore the other two. Apply latency is the nearest figure |
+| `hot-shard`'s write p99 with subscribers | Only the 10 that write back have a watch |
+| Retained bytes | The growth of the database's pages in use, without the log and the puts that were replaced in their transaction |
+| RSS | Includes the mapped pages of the database |
+| `long_history_time_ratio` | Reached only if the 300 consumers finish. Measure it with `--consumers 1` |
+
+`scripts/compare.sh` gives etcd transactions of up to 4,096 keys, and a linger of 150 ms in `peak`, 25 ms in `storm` and `failover`, and 0 otherwise.
+Its `failover` runs at 100,000 writes/s, since 300,000 exceed its capacity, with an election timeout of 500 ms, near rootdiff's 650 ms.
+Its `catch-up` is limited to 48 GiB in all.

@@ -54,7 +54,7 @@ The gains in seconds come from the timers. The changes were measured together, e
 ## Results
 
 Seconds until the last of 1,500 subscribers had all roots, with 1,000 nodes on one machine of 32 cores that also ran other work. The runs are in order, and both builds have the `--dial-from` change.
-[scaling.md](../docs/scaling.md#a-partition-on-one-machine) has the command. The last column is the slowest of four consumers that also read the diffs, over all outages.
+[A later run](second-release-figures.md#a-partition-on-one-machine) has the command. The last column is the slowest of four consumers that also read the diffs, over all outages.
 
 | Build | Outage of 10 s | 1.6 s | 3.3 s | 5 s | 7 s | 20 s | Diffs |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -5,7 +5,7 @@
 An idle cluster of 1,000 nodes worked, and so did 5 nodes at 300,000 writes/s. Both together had not been tried. The first run, on 25 virtual machines with 40
 processes each, fell from 250,000 writes/s to nearly none within 20 s. **It did not recover when the load stopped.**
 
-The machines are described in [scaling.md](../docs/scaling.md). Their network is a tunnel in user space, so a packet costs far more CPU than on
+The machines are described in [second-release-figures.md](second-release-figures.md#scaling). Their network is a tunnel in user space, so a packet costs far more CPU than on
 real hardware. Every figure is from a single run, and changes were tested in groups, so most have no figure of their own.
 
 ## The collapse
