@@ -53,6 +53,9 @@ func TestZoneIsLostDuringAMoveInsideIt(t *testing.T) {
 	require.NoError(t, err, output)
 
 	c.StartNodes(lost...)
+	// The shard may first return to its source, and be healthy before the drain moves it again.
+	output, err = c.RunCommand(survivors[0], "node", "drain", fmt.Sprint(replicaIDs[0]), "--wait", Timeout.String())
+	require.NoError(t, err, output)
 	c.WaitUntilHealthy()
 	for _, id := range c.GetStatus(survivors[0]).Shards[0].CaughtUpNodeIds {
 		c.VerifyHistory(c.FindNodeIndex(id), 0, roots)
