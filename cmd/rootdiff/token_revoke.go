@@ -87,6 +87,7 @@ func newUncertainRevocationError(subject string, status *rootdiffv1.RevokeTokenR
 	if waitError != nil {
 		remedy += fmt.Sprintf(". The wait ended with: %v", waitError)
 	}
-	return apierror.New(apierror.OutcomeUnknown, "%s, but nodes %v have not confirmed it. If they run, they may accept the token %s",
+	return apierror.New(apierror.OutcomeUnknown, "%s, but nodes %v have not confirmed it. If they run, they may accept the token %s. "+
+		"The former process of a replaced node counts too",
 		subject, status.UnconfirmedNodeIds, remedy)
 }

@@ -1,4 +1,4 @@
-# revoke-1: a replaced process accepts a token after `token revoke` has exited with 0 (open)
+# revoke-1: a replaced process accepts a token after `token revoke` has exited with 0
 
 - **Found by:** an independent tester (a model), on real processes.
 - **Symptom:** Two of five nodes were cut off together, and empty nodes took their advertised addresses. `token revoke` exited with 0. The old processes still opened a watch for that token 27 s later.
@@ -8,3 +8,4 @@
 - **Related:** A reconnected old process does not exit. It and its successor supersede each other's peer streams, and `status` showed the node as unhealthy 40 s later.
 - **Workaround:** Stop the old process before replacing it.
 - **Test:** `TestRevocationWaitsForTheLeaseOfAReplacedProcess`.
+- **Resolution:** a change of the disk ID starts that wait, in a cluster that has ever had a token. The revocation is in force meanwhile, and only its exit code is 7, so no declaration was added. The related disturbance is open.

@@ -191,7 +191,7 @@ func (d *draft) registerNode(node *rootdiffv1.Node, diskID uint64) {
 	}
 	record := d.editNode(node.Id)
 	if record.DiskId != diskID {
-		record.InitialShards = nil
+		record.InitialShards, record.HasReplacedLeaseHolder = nil, record.DiskId != 0 && d.Tokens.GetVersion() > 0
 	}
 	record.Node, record.DiskId = proto.CloneOf(node), diskID
 }

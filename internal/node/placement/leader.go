@@ -73,12 +73,14 @@ type leader struct {
 	heartbeats       map[uint32]heartbeat
 	// tokenQuorums ascends in version and time. Only the first can be older than revocationDelay.
 	tokenQuorums []tokenQuorum
+	// replacementTimes has, by the new disk's ID, when this leader first saw a record with HasReplacedLeaseHolder.
+	replacementTimes map[uint64]time.Time
 }
 
 func startLeader(m *machine) *leader {
 	l := &leader{
 		agent: m.agent, machine: m, mutations: make(chan mutation, maxBatchedMutations), proposals: make(chan multiraft.Proposal, 1),
-		proposalSemaphore: make(chan struct{}, 1), roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{},
+		proposalSemaphore: make(chan struct{}, 1), roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, replacementTimes: map[uint64]time.Time{},
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
 	l.groups = group.NewService(l.ctx, leaderAccess{l}, m.listGroups)

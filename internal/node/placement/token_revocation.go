@@ -73,6 +73,43 @@ func (h heartbeat) hasConfirmed(record *peerpb.NodeRecord, version uint64) bool 
 
 // getRevocationStatus describes the revocations in the tokens of version.
 func (l *leader) getRevocationStatus(version uint64) *rootdiffv1.RevokeTokenResponse {
+	status := l.getConfirmationStatus(version)
+	hasDeadline := status.IsCertain || status.RemainingWaitMs > 0
+	for _, record := range l.agent.getState().Nodes {
+		remaining := l.getReplacedLeaseTime(record)
+		if remaining == 0 {
+			continue
+		}
+		if status.IsCertain = false; hasDeadline {
+			status.RemainingWaitMs = max(status.RemainingWaitMs, toCeilingMs(remaining))
+		}
+		if !slices.Contains(status.UnconfirmedNodeIds, record.Node.Id) {
+			status.UnconfirmedNodeIds = append(status.UnconfirmedNodeIds, record.Node.Id)
+		}
+	}
+	return status
+}
+
+// getReplacedLeaseTime returns for how long the process of the node's former disk may accept tokens. Its successor's confirmation
+// says nothing about it. It was cut off when it was replaced, and gets the current tokens with any new lease.
+func (l *leader) getReplacedLeaseTime(record *peerpb.NodeRecord) time.Duration {
+	if !record.HasReplacedLeaseHolder {
+		return 0
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.replacementTimes[record.DiskId].IsZero() {
+		l.replacementTimes[record.DiskId] = time.Now()
+	}
+	return max(revocationDelay-time.Since(l.replacementTimes[record.DiskId]), 0)
+}
+
+func toCeilingMs(duration time.Duration) uint32 {
+	return uint32((duration + time.Millisecond - 1).Milliseconds())
+}
+
+// getConfirmationStatus is getRevocationStatus without the replaced processes.
+func (l *leader) getConfirmationStatus(version uint64) *rootdiffv1.RevokeTokenResponse {
 	state, status := l.agent.getState(), &rootdiffv1.RevokeTokenResponse{TokensVersion: version}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -90,19 +127,22 @@ func (l *leader) getRevocationStatus(version uint64) *rootdiffv1.RevokeTokenResp
 	}
 	if status.IsCertain = len(status.UnconfirmedNodeIds) == 0; !status.IsCertain && index >= 0 {
 		remaining := max(revocationDelay-time.Since(l.tokenQuorums[index].observedAt), 0)
-		status.IsCertain, status.RemainingWaitMs = remaining == 0, uint32((remaining + time.Millisecond - 1).Milliseconds())
+		status.IsCertain, status.RemainingWaitMs = remaining == 0, toCeilingMs(remaining)
 	}
 	return status
 }
 
-// endTokenLeases records the removed nodes that can accept no token again. A node that has the removal gives no lease to the
+// endTokenLeases records the replaced processes and the removed nodes that can accept no token again. A node that has the removal gives no lease to the
 // removed one, so a removal becomes certain as a revocation does.
 func (l *leader) endTokenLeases(d *draft) {
 	for _, record := range d.Nodes {
+		if record.HasReplacedLeaseHolder && l.getReplacedLeaseTime(record) == 0 {
+			d.editNode(record.Node.Id).HasReplacedLeaseHolder = false
+		}
 		if !record.MayHoldTokenLease || record.Version == d.Version {
 			continue
 		}
-		if status := l.getRevocationStatus(record.Version); status.IsCertain || !slices.Contains(status.UnconfirmedNodeIds, record.Node.Id) {
+		if status := l.getConfirmationStatus(record.Version); status.IsCertain || !slices.Contains(status.UnconfirmedNodeIds, record.Node.Id) {
 			d.editNode(record.Node.Id).MayHoldTokenLease = false
 		}
 	}

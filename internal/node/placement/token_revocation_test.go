@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -183,5 +184,29 @@ func TestLaterRevocationDoesNotDelayAnEarlierOne(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, revocationDelay.Milliseconds(), c.revokeReader().RemainingWaitMs)
 		require.LessOrEqual(t, int64(c.checkRevocation(version).RemainingWaitMs), (revocationDelay - livenessTimeout).Milliseconds())
+	})
+}
+
+func TestRevocationWaitsForTheLeaseOfAReplacedProcess(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c, node, secret := startTokenCluster(t)
+		replaced, nodeID := node.agent, node.getID()
+		node.stop() // Its agent keeps its state, like that of a process that is cut off.
+		node.fs = vfs.NewCrashableMem()
+		node.start().waitUntilRunning()
+		c.waitUntilSettled()
+		require.Equal(t, nodeID, node.getID())
+
+		status := c.revokeReader()
+		_, found := replaced.LookupToken(secret)
+		require.True(t, found)
+		require.NoError(t, replaced.CheckTokenLease())
+		require.False(t, status.IsCertain)
+		require.Equal(t, []uint32{nodeID}, status.UnconfirmedNodeIds)
+
+		time.Sleep(time.Duration(status.RemainingWaitMs) * time.Millisecond)
+		require.Error(t, replaced.CheckTokenLease())
+		require.True(t, c.checkRevocation(0).IsCertain)
+		c.waitUntil("the end of the replaced lease is stored", func() bool { return !getNode(node.agent.getState(), nodeID).HasReplacedLeaseHolder })
 	})
 }

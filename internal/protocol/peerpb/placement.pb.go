@@ -187,8 +187,10 @@ type NodeRecord struct {
 	InitialShards []*PlacementRecord `protobuf:"bytes,5,rep,name=initial_shards,json=initialShards,proto3" json:"initial_shards,omitempty"`
 	// Set on a removed node while it may still run without knowing of its removal, and accept tokens.
 	MayHoldTokenLease bool `protobuf:"varint,6,opt,name=may_hold_token_lease,json=mayHoldTokenLease,proto3" json:"may_hold_token_lease,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set after a change of disk_id, while the process of the former disk may still run cut off, and accept tokens.
+	HasReplacedLeaseHolder bool `protobuf:"varint,7,opt,name=has_replaced_lease_holder,json=hasReplacedLeaseHolder,proto3" json:"has_replaced_lease_holder,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -259,6 +261,13 @@ func (x *NodeRecord) GetInitialShards() []*PlacementRecord {
 func (x *NodeRecord) GetMayHoldTokenLease() bool {
 	if x != nil {
 		return x.MayHoldTokenLease
+	}
+	return false
+}
+
+func (x *NodeRecord) GetHasReplacedLeaseHolder() bool {
+	if x != nil {
+		return x.HasReplacedLeaseHolder
 	}
 	return false
 }
@@ -2681,7 +2690,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
 	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
-	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\x8f\x02\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\xca\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -2689,7 +2698,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x16.rootdiff.v1.NodeStateR\x05state\x12\x17\n" +
 	"\adisk_id\x18\x04 \x01(\x04R\x06diskId\x12H\n" +
 	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\x12/\n" +
-	"\x14may_hold_token_lease\x18\x06 \x01(\bR\x11mayHoldTokenLease\"\xa4\x01\n" +
+	"\x14may_hold_token_lease\x18\x06 \x01(\bR\x11mayHoldTokenLease\x129\n" +
+	"\x19has_replaced_lease_holder\x18\a \x01(\bR\x16hasReplacedLeaseHolder\"\xa4\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
