@@ -110,8 +110,14 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 // retryCall makes no further attempt after the end of lifetime.
 func retryCall(ctx, lifetime context.Context, call func(address *string) *Error) error {
 	var address string
+	var lastError *Error
+	deadline, hasDeadline := ctx.Deadline()
 	for failureCount := 1; ; failureCount++ {
 		err := call(&address)
+		// An attempt that the caller's deadline ends says nothing about the cause of the earlier failures.
+		if lastError == nil || !hasDeadline || time.Now().Before(deadline) {
+			lastError = err
+		}
 		switch {
 		case err == nil:
 			return nil
@@ -120,7 +126,7 @@ func retryCall(ctx, lifetime context.Context, call func(address *string) *Error)
 		case lifetime.Err() != nil:
 			return apierror.Convert(context.Cause(lifetime))
 		case !wait.Sleep(ctx, wait.GetBackoff(failureCount, groupRetryDelay, wire.GroupHeartbeatInterval)):
-			return newTimeoutError("group request", err, ctx.Err())
+			return newTimeoutError("group request", lastError, ctx.Err())
 		}
 	}
 }
