@@ -27,6 +27,13 @@
   | A stalled relay was kept | `TestLeaderWithABlockedRaftWorkerLosesTheHeartbeats` | A metadata leader without a recent confirmation takes no heartbeats |
   | A proof took over 2 s | `TestFollowerThatFallsBehindRefusesPendingReads` | A follower that falls behind refuses the reads that it holds |
 
+- **Reproduced with an injected delay, and not fixed:** Each failed once, in a CI run on an overloaded host, and passed 10 and 12 repeats. The delay gave the same message in one run of one. The nodes' files of the original runs were not kept, so their cause is inferred.
+
+  | Failure | Cause | Injected delay | Proposed fix |
+  |---|---|---|---|
+  | `TestScenarioRepairWithoutSpaceForTheHistoryLeavesTheReserveFree`: "the leader's log still has 8663212 bytes" | The active log file grows beyond its capacity until the next one is prepared, and is released only whole. `waitForLogTruncation` assumes files of one round, and its writes of 8 bytes never move the last round beyond the pinning distance | 400 ms in `prepareNextFile`: 21,159,379 bytes | Wait until the leader's first index exceeds the follower's last, which is what the test needs |
+  | `TestScenarioEndlessRebuild`: no snapshot is received | The test assumes that the peers have flushed and truncated their logs before the erased node returns. Otherwise that node can catch up from the log | `getTruncatableIndex` returns 0 for the first 10 s | Wait for the truncation before the node is erased |
+
 - **Not analysed, and without a test:** In one of 45 fault rounds of a recorded history with one replica, six of seven follows got the latest root after 2.13 s. A node had been drained and paused. No answer was wrong.
 
 - **Cost:** A buffer that grows for JSON escapes is up to a quarter larger.
