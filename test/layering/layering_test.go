@@ -16,7 +16,7 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 // sharedPackages may be linked into a consumer. They import only each other.
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
-	"internal/protocol/apierror", "internal/base/batchhash", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
+	"internal/protocol/apierror", "internal/base/batchhash", "internal/base/prefetch", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
 	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire",
 }
 
@@ -79,7 +79,7 @@ func TestClientHasNoServerDependency(t *testing.T) {
 }
 
 func TestTreeIsIndependent(t *testing.T) {
-	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/byteprefix", "internal/base/invariants"})
+	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/prefetch", "internal/base/byteprefix", "internal/base/invariants"})
 	assert.NotContains(t, listDependencies(t, "tree"), "net")
 }
 

@@ -1,0 +1,29 @@
+// Package prefetch starts loading memory into the processor's cache, so that the misses of a loop overlap.
+// A prefetch is a hint: it accepts any address, and is no access for the memory model.
+package prefetch
+
+import "unsafe"
+
+// Read prefetches *pointer, which may be nil, for reading.
+func Read[T any](pointer *T) {
+	prefetchForRead(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+}
+
+// Write prefetches *pointer, which may be nil, for writing: it also takes the lines from other processors.
+func Write[T any](pointer *T) {
+	prefetchForWrite(uintptr(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer))
+}
+
+// ReadSlice prefetches the elements of slice for reading.
+func ReadSlice[T any](slice []T) {
+	if len(slice) > 0 {
+		prefetchForRead(uintptr(unsafe.Pointer(&slice[0])), uintptr(len(slice))*unsafe.Sizeof(slice[0]))
+	}
+}
+
+// WriteSlice prefetches the elements of slice for writing.
+func WriteSlice[T any](slice []T) {
+	if len(slice) > 0 {
+		prefetchForWrite(uintptr(unsafe.Pointer(&slice[0])), uintptr(len(slice))*unsafe.Sizeof(slice[0]))
+	}
+}

@@ -1,0 +1,31 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// func prefetchForRead(address, byteCount uintptr)
+TEXT ·prefetchForRead(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD byteCount+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+loop:
+	PRFM (R0), PLDL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  loop
+	RET
+
+// func prefetchForWrite(address, byteCount uintptr)
+TEXT ·prefetchForWrite(SB), NOSPLIT, $0-16
+	MOVD address+0(FP), R0
+	MOVD byteCount+8(FP), R1
+	ADD  R0, R1
+	AND  $-64, R0
+
+loop:
+	PRFM (R0), PSTL1KEEP
+	ADD  $64, R0
+	CMP  R1, R0
+	BLO  loop
+	RET
