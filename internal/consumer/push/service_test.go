@@ -243,7 +243,7 @@ func (c *testConsumer) applyPush(target *testCopy, push *wire.Push) error {
 			expectedOldValue = target.contents[key]
 		}
 		if target.contents[key] == string(change.Value) || string(change.OldValue) != expectedOldValue {
-			return fmt.Errorf("change %q does not apply to the value %q", change, target.contents[key])
+			return fmt.Errorf("change %+v does not apply to the value %q", change, target.contents[key])
 		}
 		target.contents[key] = string(change.Value)
 	}

@@ -27,15 +27,31 @@ type Change struct {
 	Kind ChangeKind
 	// Depth is 0 for an outside write, and one more than its cause's for a write-back.
 	Depth uint8
-	Key   []byte
+	// IsExpired marks a delete by an expiry rule.
+	IsExpired bool
+	Key       []byte
 	// Value is empty for a delete and in a keys-only diff.
 	Value []byte
 	// OldValue is empty for an add and unless old values were requested.
 	OldValue []byte
 }
 
-// AppendChange appends one packed change: kind | depth << 2, key, value and old value.
+// ExpiryDepth is the stored depth of a delete by an expiry rule. It exceeds MaxDepth, so no client can send it.
+const ExpiryDepth = 63
+
+// GetWriteBackDepth returns the depth that consumers see for a stored one. An expiry counts as an outside write.
+func GetWriteBackDepth(storedDepth uint8) uint8 {
+	if storedDepth == ExpiryDepth {
+		return 0
+	}
+	return storedDepth
+}
+
+// AppendChange appends one packed change: kind | stored depth << 2, key, value and old value.
 func AppendChange(buffer []byte, change Change) []byte {
+	if change.IsExpired {
+		change.Depth = ExpiryDepth
+	}
 	buffer = AppendChangeHeader(buffer, change.Kind, change.Depth, change.Key)
 	return AppendBytes(AppendBytes(buffer, change.Value), change.OldValue)
 }
@@ -58,7 +74,7 @@ func (r *ChangeReader) Next(change *Change) bool {
 		return false
 	}
 	tag := decoder.ReadUint8()
-	change.Kind, change.Depth = ChangeKind(tag&3), tag>>2
+	change.Kind, change.Depth, change.IsExpired = ChangeKind(tag&3), GetWriteBackDepth(tag>>2), tag>>2 == ExpiryDepth
 	change.Key, change.Value, change.OldValue = decoder.ReadBytes(), decoder.ReadBytes(), decoder.ReadBytes()
 	if change.Kind == 0 {
 		decoder.Fail()

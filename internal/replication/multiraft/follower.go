@@ -122,7 +122,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	r.checkDigest(m.majorityDigest)
 	r.send(from, &heartbeatReply{
 		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
-		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex),
+		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), wallTime: w.host.getWallTime(),
 	})
 }
 

@@ -86,6 +86,7 @@ type peer struct {
 	reply     heartbeatReply
 	replyTick int64
 	isAbsent  bool
+	clock     peerClock
 	// isCaughtUp has been true since caughtUpTick.
 	isCaughtUp   bool
 	caughtUpTick int64
@@ -133,6 +134,7 @@ func (r *replica) endLeadership() {
 	r.leadership = nil
 	r.group.caughtUpReplicas.Store(nil)
 	r.group.oldestProposalAge.Store(0)
+	r.group.quorumClock.Store(nil)
 }
 
 // activateLeaderIfApplied queues SetLeader(true) behind the term's first entry.
@@ -310,6 +312,7 @@ func (r *replica) updateCaughtUpPeers() {
 func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
+	r.publishQuorumTime()
 	for _, p := range l.peers {
 		if r.configuration.IsLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)
@@ -329,6 +332,7 @@ func (r *replica) handleHeartbeatReply(from ReplicaID, reply *heartbeatReply) {
 	}
 	p.reply, p.replyTick = *reply, r.worker.tickCount
 	r.recordDigest(p, reply.digest)
+	r.recordWallTime(p, reply)
 	r.confirmLeadership()
 	if p.unconfirmedAt == 0 {
 		p.unconfirmedAt, p.unconfirmedSince = reply.sentAt, r.worker.now

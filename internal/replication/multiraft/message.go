@@ -105,6 +105,8 @@ type heartbeatReply struct {
 	// configurationIndex is that of the sender's durable configuration.
 	configurationIndex uint64
 	digest             indexedDigest
+	// wallTime is the sender's wall clock, in Unix nanoseconds.
+	wallTime int64
 }
 
 // absent says that the replica named as the sender does not exist on its node.
@@ -255,12 +257,12 @@ func (m *heartbeat) appendTo(buffer []byte) []byte {
 
 func (m *heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
-	return appendDigest(buffer, m.digest)
+	return wire.AppendUvarints(appendDigest(buffer, m.digest), uint64(m.wallTime))
 }
 
 func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
 	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()),
-		d.ReadUvarint(), readDigest(d)}
+		d.ReadUvarint(), readDigest(d), int64(d.ReadUvarint())}
 }
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }

@@ -37,7 +37,7 @@ func newSampleMessages() (messages []message) {
 		Entries: []*pb.Entry{newEntry(3, 9, pb.EntryNormal, []byte("data")), newEntry(3, 10, pb.EntryConfChange, nil)},
 	}
 	for _, body := range []messageBody{
-		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest},
+		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 6},
 		absent{}, campaignRequest{3, 40}, probe{probeResult, 3, 5, 2}, padding(4), healthProbe{1, 2}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
 		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, []recovery.Notice[ReplicaID]{{ID: 3, Number: 9}}},
 	} {

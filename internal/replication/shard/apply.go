@@ -130,6 +130,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 	r.term, r.appliedIndex = entry.Term, entry.Index
 	r.version = max(r.version, header.version)
 	r.advanceClock(header.clockMs)
+	r.applyTime(header.markMs)
 	r.sessionCount.Store(int64(len(r.sessions)))
 	r.applyRetention(header)
 	r.operations.Expire(r.horizonMs, r.appliedIndex)

@@ -15,6 +15,7 @@ const (
 	flagPublish        = 1 << 0
 	flagCompressed     = 1 << 1
 	flagOperation      = 1 << 2
+	flagTimeMark       = 1 << 6
 	flagHolds          = 1 << 7
 	minCompressedBytes = 1 << 10
 )
@@ -41,11 +42,13 @@ type entryHeader struct {
 	isOperation bool
 	// clockMs is the shard clock. Roots superseded before horizonMs expire.
 	clockMs, horizonMs uint64
-	holds              holdSet
+	// markMs, unless 0, is the Unix time of clockMs; see timeline.
+	markMs uint64
+	holds  holdSet
 }
 
 const (
-	maxHeaderBytes          = 2 + 2*binary.MaxVarintLen64
+	maxHeaderBytes          = 2 + 3*binary.MaxVarintLen64
 	maxCommandOverheadBytes = len(SessionID{}) + 5*binary.MaxVarintLen32
 )
 
@@ -72,6 +75,9 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 	if header.isOperation {
 		flags |= flagOperation
 	}
+	if header.markMs > 0 {
+		flags |= flagTimeMark
+	}
 	if header.holds.version > 0 {
 		flags |= flagHolds
 	}
@@ -85,7 +91,10 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 		*pooled = commands
 	}
 	data := append(make([]byte, 0, maxHeaderBytes+header.holds.getMaxSize()+len(commands)), header.version, flags)
-	return append(header.holds.appendTo(wire.AppendUvarints(data, header.clockMs, header.horizonMs), header.version), commands...)
+	if data = wire.AppendUvarints(data, header.clockMs, header.horizonMs); header.markMs > 0 {
+		data = wire.AppendUvarints(data, header.markMs)
+	}
+	return append(header.holds.appendTo(data, header.version), commands...)
 }
 
 func appendCommand(buffer []byte, command *Command) []byte {
@@ -99,11 +108,14 @@ func isPublishPoint(data []byte) bool { return len(data) < 2 || data[1]&flagPubl
 func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, []Command, error) {
 	decoder := wire.NewDecoder(data)
 	version, flags := decoder.ReadUint8(), decoder.ReadUint8()
-	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagOperation|flagHolds) != 0 {
+	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion || flags&^(flagPublish|flagCompressed|flagOperation|flagTimeMark|flagHolds) != 0 {
 		return entryHeader{}, nil, fmt.Errorf("log entry has version %d and flags %#x, expected version 1 to %d", version, flags, wire.LatestFormatVersion)
 	}
 	header := entryHeader{version: version, publish: flags&flagPublish != 0, isOperation: flags&flagOperation != 0}
 	header.clockMs, header.horizonMs = decoder.ReadUvarint(), decoder.ReadUvarint()
+	if flags&flagTimeMark != 0 {
+		header.markMs = decoder.ReadUvarint()
+	}
 	if flags&flagHolds != 0 {
 		header.holds = readHoldSet(&decoder, version)
 	}

@@ -44,10 +44,11 @@ type Config struct {
 
 // Manager owns the replicas of one node. It implements multiraft.MachineFactory.
 type Manager struct {
-	config       Config
-	idempotency  idempotency.Environment
-	replicas     [wire.MaxShardCount]atomic.Pointer[Replica]
-	pendingBytes atomic.Int64
+	config           Config
+	idempotency      idempotency.Environment
+	replicas         [wire.MaxShardCount]atomic.Pointer[Replica]
+	pendingBytes     atomic.Int64
+	timeSetBackCount atomic.Uint64
 	// preloads maps a shard to its unclaimed *preload.
 	preloads sync.Map
 	repairs  repairs
@@ -119,6 +120,7 @@ func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, st
 	store.SetScrubTasks(replica.listScrubTasks)
 	replica.restoreRetention(store)
 	replica.publishSlots()
+	replica.publishTime()
 	replica.view.undatedClockMs = replica.clockMs
 	replica.flushedIndex = replica.appliedIndex
 	replica.durableIndex.Store(replica.appliedIndex)

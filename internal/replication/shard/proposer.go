@@ -78,6 +78,7 @@ type proposer struct {
 	barrier *operationWrite
 
 	clock leaderClock
+	time  leaderTime
 	// proposedAt is the time of the last proposal, or else of the start of the term.
 	proposedAt           time.Time
 	publishedAt          time.Time
@@ -190,6 +191,9 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
+	if next, header, wakeAfter = p.takeTimeEntry(now); wakeAfter > 0 {
+		return next, header, wakeAfter
+	}
 	hasWrites := len(p.queue) > 0 && p.barrier == nil && !now.Before(p.nextWriteAt)
 	header.isOperation = hasWrites && p.queue[0].operation != nil
 	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow(), p.isPublishRequested)
@@ -199,7 +203,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	isSlotSetDue := p.replica.isSlotSetDue(&retention)
 	isTickDue = isTickDue || isSlotSetDue && len(p.proposals) == 0
 	if hasWrites || header.publish && (p.hasUnpublishedWrites || isTickDue) {
-		p.clock.advanceTo(now, p.proposals)
+		header.markMs = p.stampEntry(now)
 		next = p.dequeueProposal(now, header.publish, hasWrites)
 		header.clockMs, header.horizonMs = uint64(next.stamp.Milliseconds()), p.clock.advanceHorizon(now, retention)
 		header.holds = p.clock.buildHoldSet(p.replica.shard, now, retention)
@@ -279,7 +283,7 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p.addPendingBytes(-p.pendingBytes)
 	p.proposedAt = time.Now()
 	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
-	p.isPublishRequested = false
+	p.time, p.isPublishRequested = r.newLeaderTime(), false
 	p.publishedAt, p.hasUnpublishedWrites = time.Time{}, r.position != r.store.GetCurrentRoot().Position
 	p.mutex.Unlock()
 

@@ -32,6 +32,7 @@ type Replica struct {
 	steps        stepScheduler
 	view         readerState
 	digests      digestRing
+	appliedTime  atomic.Pointer[appliedTime]
 	durableIndex atomic.Uint64
 	writeCount   atomic.Uint64
 	// partialSince is the generation of the oldest root if the replica lacks older history, and else 0.

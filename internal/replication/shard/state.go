@@ -19,10 +19,11 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
-	// holdSet, writeBacks and operations end the encoding. Each is absent while it and what follows are empty.
+	// holdSet, writeBacks, operations and timeline end the encoding. Each is absent while it and what follows are empty.
 	holdSet    holdSet
 	writeBacks writeBacks
 	operations *operation.Table
+	timeline   timeline
 
 	sessions map[SessionID]*session
 	// sessionsMutex guards additions to sessions and deletions from it against hasSession.
@@ -66,19 +67,22 @@ func (s *state) encode() []byte {
 		buffer = s.keys.AppendRuns(buffer)
 	}
 	buffer = s.holdSet.appendTo(buffer, s.version)
-	if s.writeBacks.isEmpty() && s.operations.IsEmpty() {
+	endsAtWriteBacks := s.operations.IsEmpty() && s.timeline.isEmpty()
+	if s.writeBacks.isEmpty() && endsAtWriteBacks {
 		return buffer
 	}
 	if s.holdSet.version == 0 {
 		buffer = wire.AppendUvarints(buffer, 0, 0)
 	}
 	if s.writeBacks.isEmpty() {
-		return s.operations.AppendTo((&writeBacks{}).appendTo(buffer))
-	}
-	if buffer = s.writeBacks.appendTo(buffer); s.operations.IsEmpty() {
+		buffer = (&writeBacks{}).appendTo(buffer)
+	} else if buffer = s.writeBacks.appendTo(buffer); endsAtWriteBacks {
 		return buffer
 	}
-	return s.operations.AppendTo(buffer)
+	if buffer = s.operations.AppendTo(buffer); s.timeline.isEmpty() {
+		return buffer
+	}
+	return s.timeline.appendTo(buffer)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
@@ -119,6 +123,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if decoder.Len() > 0 && s.version >= wire.FormatVersion4 {
 		s.operations = operation.ReadTable(&decoder)
+	}
+	if decoder.Len() > 0 && s.version >= wire.FormatVersion4 {
+		s.timeline = readTimeline(&decoder)
 	}
 	if err := decoder.Err(); err != nil {
 		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)

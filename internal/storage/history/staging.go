@@ -174,8 +174,8 @@ func (s *Store) stageWrite(write *Write, depth uint8, needsVersion bool) (change
 		return false
 	}
 	area.stagedCount++
-	if area.stagedCount == 1 || depth < area.minimumDepth {
-		area.minimumDepth = depth
+	if writeBackDepth := wire.GetWriteBackDepth(depth); area.stagedCount == 1 || writeBackDepth < area.minimumDepth {
+		area.minimumDepth = writeBackDepth
 	}
 	pending.after, pending.isAbsent, pending.isStaged = tree.Value{Depth: depth}, write.IsDelete, true
 	if write.IsDelete {

@@ -1,0 +1,90 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+)
+
+// clockBounds is a closed range of the nanoseconds by which a wall clock is ahead of this host's timestamps.
+type clockBounds struct{ lowest, highest int64 }
+
+// peerClock is what a leader knows of a member's wall clock.
+type peerClock struct {
+	clockBounds
+	isKnown bool
+}
+
+// addReading takes a wall time that the member read between two timestamps of this host. It keeps the
+// tighter bounds of earlier readings unless they contradict it, so a delayed reply changes nothing.
+func (c *peerClock) addReading(wallTime int64, requestedAt, receivedAt timestamp) {
+	reading := clockBounds{wallTime - int64(receivedAt), wallTime - int64(requestedAt)}
+	if c.isKnown && reading.lowest <= c.highest && c.lowest <= reading.highest {
+		reading = clockBounds{max(reading.lowest, c.lowest), min(reading.highest, c.highest)}
+	}
+	*c = peerClock{reading, true}
+}
+
+// readClocks returns the node's wall clock, in Unix nanoseconds, and the timestamp of the same instant.
+func (h *Host) readClocks() (wallTime int64, now timestamp) {
+	reading := h.scheduler.getTime()
+	wallTime = reading.UnixNano()
+	if h.config.GetClockSkew != nil {
+		wallTime += int64(h.config.GetClockSkew())
+	}
+	return wallTime, timestamp(h.startTime.UnixNano() + int64(reading.Sub(h.startTime)))
+}
+
+func (h *Host) getWallTime() int64 {
+	wallTime, _ := h.readClocks()
+	return wallTime
+}
+
+// recordWallTime takes the clock reading in a heartbeat reply.
+func (r *replica) recordWallTime(p *peer, reply *heartbeatReply) {
+	wasKnown := p.clock.isKnown
+	p.clock.addReading(reply.wallTime, reply.heartbeatSentAt, r.worker.host.getTimestamp())
+	if !wasKnown {
+		r.publishQuorumTime()
+	}
+}
+
+// publishQuorumTime updates the result of GetQuorumTime. A peer's clock counts as the value within its bounds that is
+// nearest to the leader's, so network delays have no effect while the clocks agree.
+func (r *replica) publishQuorumTime() {
+	wallTime, now := r.worker.host.readClocks()
+	ownOffset := wallTime - int64(now)
+	getQuorumOffset := func(sign int64) int64 {
+		return r.configuration.GetQuorumValue(func(id ReplicaID) int64 {
+			if id == r.id {
+				return sign * ownOffset
+			}
+			if clock := r.findPeer(id).clock; clock.isKnown {
+				return sign * min(max(ownOffset, clock.lowest), clock.highest)
+			}
+			return math.MinInt64
+		})
+	}
+	lowest := getQuorumOffset(1)
+	if lowest == math.MinInt64 {
+		return
+	}
+	bounds := clockBounds{lowest, -getQuorumOffset(-1)}
+	if previous := r.group.quorumClock.Load(); previous == nil || *previous != bounds {
+		r.group.quorumClock.Store(new(bounds))
+		if previous == nil {
+			r.group.Wake()
+		}
+	}
+}
+
+// GetQuorumTime returns, for the monotonic time now, the latest wall time that the clocks of a quorum of voters have reached,
+// and the earliest that those of a quorum have not passed. They are equal if an odd number of voters have all answered.
+// isKnown is false unless this replica leads and a quorum has answered a heartbeat of its term; that wakes the machine.
+func (g *Group) GetQuorumTime(now time.Time) (earliest, latest time.Time, isKnown bool) {
+	bounds, startTime := g.quorumClock.Load(), g.worker.host.startTime
+	if bounds == nil {
+		return earliest, latest, false
+	}
+	base := startTime.UnixNano() + int64(now.Sub(startTime))
+	return time.Unix(0, base+bounds.lowest), time.Unix(0, base+bounds.highest), true
+}
