@@ -2,7 +2,6 @@ package server
 
 import (
 	"net"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,8 +21,6 @@ type Environment struct {
 	// Host and GetDirectoryID, which may be nil, are as in raftlog.Config.
 	Host           raftlog.HostIdentity
 	GetDirectoryID func(path string) string
-	// GetClockSkew, which may be nil, is as in multiraft.Config.
-	GetClockSkew func() time.Duration
 }
 
 // newSystemEnvironment returns the environment of the operating system. A nil sourceAddress dials from any local address.

@@ -310,7 +310,7 @@ func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter 
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
 		Health: raftobserver.Health{Monitor: n.health, Transport: n.transport}, Load: raftobserver.Load{Controller: &n.admission},
 		Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
-		IsDiskExhausted: n.isDiskBlocked, GetLocation: n.agent.GetLocation, GetClockSkew: n.config.Environment.GetClockSkew,
+		IsDiskExhausted: n.isDiskBlocked, GetLocation: n.agent.GetLocation,
 	}
 }
 

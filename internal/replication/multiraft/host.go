@@ -59,8 +59,6 @@ type Config struct {
 	TrustSoleVoter bool
 	// GetLocation may be nil if no two nodes fail together, and must not block.
 	GetLocation func(NodeID) membership.Location
-	// GetClockSkew may be nil, and must not block. Its result is added to the wall clock.
-	GetClockSkew func() time.Duration
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.

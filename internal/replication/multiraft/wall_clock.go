@@ -27,16 +27,11 @@ func (c *peerClock) addReading(wallTime int64, requestedAt, receivedAt timestamp
 // readClocks returns the node's wall clock, in Unix nanoseconds, and the timestamp of the same instant.
 func (h *Host) readClocks() (wallTime int64, now timestamp) {
 	reading := h.scheduler.getTime()
-	wallTime = reading.UnixNano()
-	if h.config.GetClockSkew != nil {
-		wallTime += int64(h.config.GetClockSkew())
-	}
-	return wallTime, timestamp(h.startTime.UnixNano() + int64(reading.Sub(h.startTime)))
+	return reading.UnixNano(), timestamp(h.startTime.UnixNano() + int64(reading.Sub(h.startTime)))
 }
 
 func (h *Host) getWallTime() int64 {
-	wallTime, _ := h.readClocks()
-	return wallTime
+	return h.scheduler.getTime().UnixNano()
 }
 
 // recordWallTime takes the clock reading in a heartbeat reply.
