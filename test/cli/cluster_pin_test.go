@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -39,7 +40,11 @@ func TestQueuedWritesOfAPrefixDeletionStayOutOfAReplacingCluster(t *testing.T) {
 	run, err := store.BeginOperation(t.Context(), client.OperationOptions{ID: client.NewOperationID(), Start: []client.Cursor{roots[0].Cursor}})
 	require.NoError(t, err)
 	replaceCluster()
-	_, err = run.DeletePrefixStep(t.Context(), client.StepOptions{Prefixes: [][]byte{[]byte("parcels/")}})
+	step := client.StepOptions{Prefixes: [][]byte{[]byte("parcels/")}}
+	// The first step may be sent before the client has noticed that its connection is closed. The second cannot be.
+	if _, err = run.DeletePrefixStep(t.Context(), step); errors.Is(err, client.ErrOutcomeUnknown) {
+		_, err = run.DeletePrefixStep(t.Context(), step)
+	}
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	replacement.runCommand("get", "parcels/1")
 }
