@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,36 +45,51 @@ func BenchmarkPutAsync(b *testing.B) {
 	}
 }
 
-// BenchmarkFrame applies a frame of 512 doorbells and collects them for one Watch.
+// BenchmarkFrame applies a frame of 512 doorbells and collects them for one Watch. With 3,000 clients in turn, their state is not in the CPU cache.
 func BenchmarkFrame(b *testing.B) {
 	const shardCount = 512
-	cluster := &cluster{shardCount: shardCount, lifetime: b.Context()}
+	for _, clientCount := range []int{1, 3000} {
+		b.Run(fmt.Sprint("clients=", clientCount), func(b *testing.B) {
+			receivers := make([]func([]byte, []Doorbell) []Doorbell, clientCount)
+			for index := range receivers {
+				receivers[index] = newFrameReceiver(b, shardCount)
+			}
+			var frame []byte
+			doorbells := make([]Doorbell, 0, shardCount)
+			b.ReportAllocs()
+			for index := 0; b.Loop(); index++ {
+				if index%clientCount == 0 {
+					frame = frame[:0]
+					for shard := range uint32(shardCount) {
+						frame = wire.AppendDoorbell(frame, &wire.Doorbell{Shard: shard, Root: wire.Root{Position: Position{Generation: uint64(index + 1)}}})
+					}
+				}
+				if doorbells = receivers[index%clientCount](frame, doorbells[:0]); len(doorbells) != shardCount {
+					b.Fatalf("expected %d doorbells, actual %d", shardCount, len(doorbells))
+				}
+			}
+		})
+	}
+}
+
+// newFrameReceiver returns a function that passes packed doorbells through a new hub to a Watch of all shards.
+func newFrameReceiver(b *testing.B, shardCount uint32) func(frame []byte, buffer []Doorbell) []Doorbell {
+	cluster := &cluster{shardCount: shardCount, lifetime: b.Context(), client: &Client{}}
 	cluster.isMonitorArmed.Store(true)
+	cluster.routing.Store(&routingTable{retentionMargin: time.Hour})
 	hub := &cluster.hub
 	hub.cluster = cluster
 	subscription, newSet := hub.subscribe(nil, false, nil), func() shardSet { return newShardSet(shardCount) }
+	for shard := range shardCount {
+		subscription.shards.addShard(shard)
+	}
 	source := &relaySource{delivered: newSet(), stale: newSet(), confirmed: newSet(), behind: newSet(), stream: new(relayStream)}
 	w := &watcher{cluster: cluster, roots: make([]wire.Root, shardCount), states: make([]rootState, shardCount)}
-	var frames [256][]byte
-	for generation := range frames {
-		for shard := range uint32(shardCount) {
-			frames[generation] = wire.AppendDoorbell(frames[generation], &wire.Doorbell{Shard: shard, Root: wire.Root{Position: Position{Generation: uint64(generation + 1)}}})
-			subscription.shards.addShard(shard)
-		}
-	}
-	doorbells := make([]Doorbell, 0, shardCount)
-	b.ReportAllocs()
-	for index := 0; b.Loop(); index++ {
-		if index%len(frames) == 0 {
-			clear(hub.roots)
-			clear(w.roots)
-		}
-		source.stream.frame.doorbells = frames[index%len(frames)]
+	return func(frame []byte, buffer []Doorbell) []Doorbell {
+		source.stream.frame.doorbells = frame
 		hub.applyFrame(hub.feed, source, source.stream)
-		doorbells, _ = w.collectDoorbells(subscription, doorbells[:0])
-		if len(doorbells) != shardCount {
-			b.Fatalf("expected %d doorbells, actual %d", shardCount, len(doorbells))
-		}
+		doorbells, _ := w.collectDoorbells(subscription, buffer)
+		return doorbells
 	}
 }
 

@@ -29,19 +29,13 @@ type doorbellHub struct {
 	subscriptions []*subscription
 	// feed is nil while there is no subscription.
 	feed *relayFeed
-	// roots and depths are indexed by shard. known tells the root at position (0, 0) from no root.
-	roots  []wire.Root
-	depths []wire.DepthHistory
-	// receivedAt is when each root arrived, so a time at which it was committed.
-	receivedAt []time.Duration
+	rootTable
 	// confirmed holds the shards that a relay confirmed at the last frame or tick; see getConfirmedShards.
-	known, confirmed shardSet
+	confirmed shardSet
 	// confirmedAt is when the oldest of the frames behind confirmed was built.
 	confirmedAt time.Time
-	// advanced holds the shards that the last frame advanced.
-	advanced, buffer shardSet
-	depthBuffer      wire.DepthHistory
-	tickCount        int
+	buffer      shardSet
+	tickCount   int
 }
 
 // subscription is read by one goroutine at a time.
@@ -77,9 +71,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
-		h.roots, h.depths = make([]wire.Root, shardCount), make([]wire.DepthHistory, shardCount)
-		h.receivedAt = make([]time.Duration, shardCount)
-		h.known, h.confirmed, h.advanced, h.buffer = newSet(), newSet(), newSet(), newSet()
+		h.rootTable, h.confirmed, h.buffer = newRootTable(shardCount), newSet(), newSet()
 		h.feed = newRelayFeed(h, newSet())
 	}
 	h.subscriptions, s.startTick = append(h.subscriptions, s), h.tickCount
@@ -211,29 +203,6 @@ func (s *subscription) takeLapsedShards() shardSet {
 	return slices.Clone(s.lapsed)
 }
 
-func (h *doorbellHub) recordDoorbells(source *relaySource, frame *frame) {
-	clear(h.advanced)
-	doorbells, histories := frame.doorbells, wire.NewDecoder(frame.depthHistories)
-	var doorbell wire.Doorbell
-	now := getMonotonicTime()
-	for ; len(doorbells) >= wire.DoorbellBytes; doorbells = doorbells[wire.DoorbellBytes:] {
-		doorbell.Decode(doorbells)
-		shard := doorbell.Shard
-		if int(shard) >= len(h.roots) {
-			continue
-		}
-		source.delivered.addShard(shard)
-		h.depthBuffer = histories.ReadDepthHistory(h.depthBuffer, h.depths[shard], &doorbell)
-		if doorbell.Root.Compare(h.roots[shard].Position) > 0 || !h.known.hasShard(shard) {
-			h.roots[shard], h.depths[shard] = doorbell.Root, append(h.depths[shard][:0], h.depthBuffer...)
-			h.receivedAt[shard] = now
-			h.advanced.addShard(shard)
-		}
-		source.behind.setShard(shard, doorbell.Root != h.roots[shard])
-	}
-	h.known.addAll(h.advanced)
-}
-
 // forgetLostRoots follows a frame of source. A relay confirms a root that was current at most staleLag before builtAt. If the hub
 // had a later root by then, the shard has lost that one, as after a restore of all its replicas from disk images. The hub then
 // takes the next root that it gets, whatever its position, and each subscriber finds that this does not cover its own.
@@ -326,9 +295,9 @@ func (s *subscription) takeDoorbells(visit func(shard uint32, depths wire.DepthH
 	s.hub.mutex.RLock()
 	defer s.hub.mutex.RUnlock()
 	s.holdBackOldRoots()
-	roots := s.hub.roots
+	table := &s.hub.rootTable
 	for shard := range s.dirty.iterateShards {
-		visit(shard, s.hub.depths[shard], &roots[shard])
+		visit(shard, table.getDepths(shard), &table.roots[shard])
 	}
 	clear(s.dirty)
 }

@@ -57,8 +57,7 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 	const shardCount = 70
 	random := rand.New(rand.NewPCG(1, 2))
 	newSet := func() shardSet { return newShardSet(shardCount) }
-	hub := &doorbellHub{roots: make([]wire.Root, shardCount), depths: make([]wire.DepthHistory, shardCount), known: newSet(), advanced: newSet()}
-	hub.cluster, hub.receivedAt = new(cluster), make([]time.Duration, shardCount)
+	hub := &doorbellHub{cluster: new(cluster), rootTable: newRootTable(shardCount)}
 	hub.cluster.routing.Store(&routingTable{retentionMargin: math.MaxInt64})
 	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet()}
 	var generation uint64

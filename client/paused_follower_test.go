@@ -29,7 +29,7 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				// The relay's buffered frames were read first, so the shard is confirmed.
-				cluster := &cluster{shardCount: 1, hub: doorbellHub{roots: make([]wire.Root, 1), confirmed: newShardSet(1, 0)}}
+				cluster := &cluster{shardCount: 1, hub: doorbellHub{rootTable: newRootTable(1), confirmed: newShardSet(1, 0)}}
 				stream := &pushStream{subscriptions: map[uint64]*pushSubscription{}}
 				hub := &pushHub{cluster: cluster, streams: map[uint32]*pushStream{1: stream}}
 				var received []wire.Push

@@ -110,24 +110,33 @@ func (w *watcher) addCursor(cursor Cursor) error {
 func (w *watcher) collectDoorbells(subscription *subscription, doorbells []Doorbell) (_ []Doorbell, minimumDepth uint8) {
 	minimumDepth = wire.MaxDepth
 	subscription.takeDoorbells(func(shard uint32, depths wire.DepthHistory, root *wire.Root) {
-		prior, state := &w.roots[shard], w.states[shard]
-		if state != rootAbsent && !root.Covers(*prior) {
-			if w.states[shard] = rootAhead; state != rootAhead {
-				go w.verifyRoot(shard, *prior)
-			}
+		prior := &w.roots[shard]
+		if w.states[shard] != rootAbsent && !root.IsAfter(prior.Position) {
+			w.skipRoot(shard, root)
 			return
 		}
-		if w.states[shard] = rootPresent; state != rootAbsent && *root == *prior {
-			return
-		}
+		w.states[shard] = rootPresent
 		depth := depths.GetMinimumAfter(prior.Generation)
 		doorbells = doorbells[:len(doorbells)+1]
 		doorbell := &doorbells[len(doorbells)-1]
 		doorbell.Shard, doorbell.Depth, doorbell.Position, doorbell.clusterID = shard, depth, root.Position, w.cluster.id
-		doorbell.PriorRoot, doorbell.Root = prior.Hash, root.Hash
-		*prior, minimumDepth = *root, min(minimumDepth, depth)
+		doorbell.PriorRoot = prior.Hash
+		doorbell.Root = root.Hash
+		*prior = *root
+		minimumDepth = min(minimumDepth, depth)
 	})
 	return doorbells, minimumDepth
+}
+
+// skipRoot handles a root that is not after the one that the watch has.
+func (w *watcher) skipRoot(shard uint32, root *wire.Root) {
+	switch prior := w.roots[shard]; {
+	case *root == prior:
+		w.states[shard] = rootPresent
+	case w.states[shard] != rootAhead:
+		w.states[shard] = rootAhead
+		go w.verifyRoot(shard, prior)
+	}
 }
 
 // verifyRoot ends the watch if a root that is ahead of the relay is also ahead of the shard. Such a

@@ -99,3 +99,20 @@ dispatcher had predicted a cohort's next visit from its previous one, which fail
 
 `TestQuietRelayAddsNoDelay` failed once in 60 runs. A root that arrived while a heartbeat was being sent waited for the next
 40 ms poll. A sender that was skipped now wakes the dispatcher.
+
+## The client's cost per doorbell
+
+In `peak` at 200,000 writes/s, 3,000 clients receive 12 million doorbells a second. Recording them in the hub and passing them to `Watch` took 1.6 of the load's 9.7 cores.
+Each doorbell rebuilt its shard's depth history in a separate allocation, and compared the root's hash twice, although nearly all advance the position and have no write-back.
+The hub now keeps a history only for a shard whose latest changes are write-backs.
+
+`BenchmarkFrame`, µs per frame of 512 doorbells with 3,000 clients in turn, in alternating runs on a busy host:
+
+| Variant | Runs |
+|---|---|
+| Before | 37.0, 35.6, 36.0 |
+| Histories only for write-backs, and no hash comparison for a later position | 17.8, 19.4, 19.3 |
+| That, with `Watch` reading the table in its own loop instead of a callback | 19.3, 18.8, 19.8 |
+
+**Wrong guess: cache misses.** One client, whose state stays in the cache, is only 10% faster than 3,000. The loops are bound by instructions: a dependent one-cycle operation took 0.67 ns on this host.
+The third variant was dropped. What remains is copying 48 bytes into the table and 104 into each `Doorbell`, which the API requires.

@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // depthMark records the minimum write-back depth of one update.
 type depthMark struct {
@@ -56,12 +59,19 @@ func AppendDepthMarks(buffer []byte, history DepthHistory) []byte {
 // ReadDepthHistory returns the history of doorbell's shard up to doorbell, in the capacity of buffer. Call it for
 // each doorbell of a frame, in order. If the frame has no history for the shard, doorbell extends previous.
 func (d *Decoder) ReadDepthHistory(buffer, previous DepthHistory, doorbell *Doorbell) DepthHistory {
-	remainder := *d
-	if d.Len() == 0 || remainder.ReadUvarint() != uint64(doorbell.Shard) {
+	if d.PeekDepthHistoryShard() != uint64(doorbell.Shard) {
 		return append(buffer[:0], previous...).AddMark(doorbell.Root.Generation, doorbell.Depth)
 	}
-	*d = remainder
+	d.ReadUvarint()
 	return d.ReadDepthMarks(buffer)
+}
+
+// PeekDepthHistoryShard returns the shard of the next packed history, or math.MaxUint64 if there is none.
+func (d Decoder) PeekDepthHistoryShard() uint64 {
+	if d.Len() == 0 {
+		return math.MaxUint64
+	}
+	return d.ReadUvarint()
 }
 
 // ReadDepthMarks is the inverse of AppendDepthMarks. It uses the capacity of buffer.

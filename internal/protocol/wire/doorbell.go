@@ -1,6 +1,10 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
 
 // DoorbellBytes is the size of a packed doorbell: shard (2), depth (1), epoch (5), generation (8),
 // all little-endian, and the root hash (32). The prior root is the subscriber's own last root, so it
@@ -21,10 +25,25 @@ func AppendDoorbell(buffer []byte, doorbell *Doorbell) []byte {
 	return append(binary.LittleEndian.AppendUint64(buffer, doorbell.Root.Generation), doorbell.Root.Hash[:]...)
 }
 
+// PackedDoorbell is read in place, since a client receives hundreds in each frame.
+type PackedDoorbell [DoorbellBytes]byte
+
+// GetShard returns Doorbell.Shard.
+func (p *PackedDoorbell) GetShard() uint32 { return uint32(binary.LittleEndian.Uint16(p[:])) }
+
+// GetDepth returns Doorbell.Depth.
+func (p *PackedDoorbell) GetDepth() uint8 { return p[2] }
+
+// GetPosition returns the position of Doorbell.Root.
+func (p *PackedDoorbell) GetPosition() Position {
+	return Position{binary.LittleEndian.Uint64(p[:]) >> 24, binary.LittleEndian.Uint64(p[8:])}
+}
+
+// GetHash returns the hash of Doorbell.Root, which aliases p.
+func (p *PackedDoorbell) GetHash() *tree.Hash { return (*tree.Hash)(p[16:]) }
+
 // Decode reads the first DoorbellBytes of data, which must be that long.
 func (d *Doorbell) Decode(data []byte) {
-	header := binary.LittleEndian.Uint64(data)
-	d.Shard, d.Depth, d.Root.Epoch = uint32(header&0xffff), uint8(header>>16), header>>24
-	d.Root.Generation = binary.LittleEndian.Uint64(data[8:])
-	d.Root.Hash = [32]byte(data[16:DoorbellBytes])
+	packed := (*PackedDoorbell)(data)
+	*d = Doorbell{packed.GetShard(), packed.GetDepth(), Root{packed.GetPosition(), *packed.GetHash()}}
 }

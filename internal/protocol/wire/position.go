@@ -26,6 +26,11 @@ func (p Position) Compare(other Position) int {
 	return cmp.Compare(p.Generation, other.Generation)
 }
 
+// IsAfter reports whether p can follow earlier in one history, in which neither epoch nor generation decreases.
+func (p Position) IsAfter(earlier Position) bool {
+	return p.Generation > earlier.Generation && p.Epoch >= earlier.Epoch
+}
+
 func (p Position) String() string { return fmt.Sprintf("(%d, %d)", p.Epoch, p.Generation) }
 
 // Root is a published root. Hashes recur, so only the position orders roots.
@@ -36,10 +41,8 @@ type Root struct {
 
 func (r Root) String() string { return fmt.Sprintf("%s at %s", r.Hash, r.Position) }
 
-// Covers reports whether r is earlier, or can follow it in one history, in which neither epoch nor generation decreases.
-func (r Root) Covers(earlier Root) bool {
-	return r.Generation > earlier.Generation && r.Epoch >= earlier.Epoch || r == earlier
-}
+// Covers reports whether r is earlier, or after it.
+func (r Root) Covers(earlier Root) bool { return r.IsAfter(earlier.Position) || r == earlier }
 
 // ToProto returns r as a message of the routed protocol.
 func (r Root) ToProto() *rootdiffv1.Root {
