@@ -15,7 +15,7 @@ const (
 
 	// maxBacklogBatches is the number of batches of unmerged segments from which merges no longer yield to other
 	// work. Those segments take three times the disk space of runs, and slow down every long diff.
-	maxBacklogBatches = 6
+	maxBacklogBatches = 3
 	// regularBatches is the number of batches of unmerged segments that a store has when its merges keep up.
 	regularBatches = 2
 )
@@ -52,8 +52,13 @@ func (s *Store) throttleWriter() {
 	}
 }
 
+func (s *Store) listMergeableFiles() []*segmentFile {
+	horizonMs, _ := s.getStoredRetention()
+	return s.view.Load().listMergeableFiles(&s.environment.policy, horizonMs)
+}
+
 func (s *Store) hasMergeBacklog() bool {
-	limits, files := &s.environment.policy, s.view.Load().getRetainedFiles()
+	limits, files := &s.environment.policy, s.listMergeableFiles()
 	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || sumHistoryBytes(files) >= maxBacklogBatches*limits.segmentBatchBytes
 }
 
@@ -61,16 +66,10 @@ func (s *Store) hasMergeBacklog() bool {
 // since the store was opened. The history of format 1 therefore slows no writes while its conversion makes progress.
 // It requires Environment.mutex.
 func (s *Store) measureMergeBacklog() int64 {
-	limits, current := &s.environment.policy, s.view.Load()
 	if s.lastLinkedNumber > 0 {
 		return 0
 	}
-	files, regularBytes := current.getRetainedFiles(), uint64(0)
-	for count := 0; len(files) > 0 && count < regularBatches*limits.segmentBatchFiles && regularBytes < regularBatches*limits.segmentBatchBytes; count++ {
-		regularBytes += files[len(files)-1].estimateHistoryBytes()
-		files = files[:len(files)-1]
-	}
-	overdueBytes := int64(sumHistoryBytes(files))
+	overdueBytes := int64(sumHistoryBytes(dropNewestBatches(s.listMergeableFiles(), &s.environment.policy, regularBatches)))
 	if s.minOverdueBytes == nil || overdueBytes < *s.minOverdueBytes {
 		s.minOverdueBytes = new(overdueBytes)
 	}

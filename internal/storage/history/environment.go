@@ -31,6 +31,8 @@ const (
 	maxConcurrentFlushes = 8
 	// Merges and compactions take nearly half of the storage CPU of the writes. Stores with a backlog have twice as many slots in addition.
 	minConcurrentCompactions, processorsPerCompaction = 2, 4
+	// A merge holds a batch of segments in memory.
+	memoryBytesPerCompaction = 384 << 20
 	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
 	footersPerMaintenanceInterval = 100
 )
@@ -162,7 +164,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 	if config.GetWritableBytes == nil {
 		config.GetWritableBytes = func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes }
 	}
-	compactionSlotCount := max(minConcurrentCompactions, runtime.GOMAXPROCS(0)/processorsPerCompaction)
+	compactionSlotCount := max(minConcurrentCompactions, min(runtime.GOMAXPROCS(0)/processorsPerCompaction, int(config.MemoryBytes/memoryBytesPerCompaction)))
 	environment := &Environment{
 		config: config,
 		policy: limits,

@@ -84,6 +84,7 @@ func (s *Store) startMemtable(previous boundary) {
 	s.active = memtable{boundary: previous}
 	s.active.Number, s.active.IsCheckpoint, s.active.RootLocator = previous.Number+1, false, 0
 	s.flushJitter = 0.5 + s.drawJitter(s.active.Number)/2
+	s.checkpointJitter = 0.5 + s.drawJitter(^(s.active.Number-uint32(s.interval.segmentCount)))/2
 }
 
 // drawJitter returns a number in [0, 1) that depends on the node, the store and a segment number.

@@ -163,6 +163,9 @@ func (j *mergeJob) describeOutputs() []runMetadata {
 func (j *mergeJob) copyContents() error {
 	r := j.reader
 	r.startScan()
+	if j.last.Number > r.view.getMergedNumber() {
+		r.blocks.RetainBlocks()
+	}
 	if j.kind == rebuildBase {
 		return j.copySnapshot()
 	}
@@ -171,9 +174,6 @@ func (j *mergeJob) copyContents() error {
 	}
 	if err := j.copyRoots(); err != nil {
 		return err
-	}
-	if j.kind == mergeSegments {
-		r.blocks.RetainBlocks()
 	}
 	if j.kind == mergeIntoBase && r.view.runs[j.start].Kind == baseRun {
 		if err := j.plan.addRun(r, j.start, runSource{}); err != nil {

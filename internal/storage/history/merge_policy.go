@@ -42,7 +42,7 @@ func (s *Store) listDueMerges(current *view) (due []merge) {
 	runExpiry.isForExpiry, baseExpiry.isForExpiry = true, true
 	for _, task := range [...]merge{
 		runExpiry, baseExpiry, p.planBaseMerge(),
-		p.planRunMerge(p.baseIndex+1, len(p.runs), p.limits.forwardTier), p.planRunMerge(1, p.baseIndex, p.limits.undoTier),
+		p.planForwardMerge(), p.planRunMerge(1, p.baseIndex, p.limits.undoTier),
 		p.planSegmentMerge(),
 	} {
 		if task.kind != 0 {
@@ -162,9 +162,55 @@ func (p *mergePlanner) planRunMerge(start, end int, tier tierPolicy) merge {
 	return merge{}
 }
 
+// planForwardMerge combines only runs that are small beside the base.
+func (p *mergePlanner) planForwardMerge() merge {
+	tier := p.limits.forwardTier
+	for start := p.baseIndex + 1; ; {
+		task := p.planRunMerge(start, len(p.runs), tier)
+		if task.kind == 0 || p.baseIndex < 0 {
+			return task
+		}
+		var payloadBytes uint64
+		for _, run := range p.runs[task.start:task.end] {
+			payloadBytes += run.PayloadBytes
+		}
+		if payloadBytes*p.limits.maxForwardRuns < p.runs[p.baseIndex].PayloadBytes*uint64(tier.inputCount) ||
+			uint64(len(p.runs)-p.baseIndex) > 2*p.limits.maxForwardRuns {
+			return task
+		}
+		start = task.start + 1
+	}
+}
+
+// expiringBatches is the number of batches of segments that wait for their expiry instead of a merge.
+const expiringBatches = 2
+
+// listMergeableFiles returns the unmerged segments, oldest first. If the oldest has less than expiringBatches times its
+// age left, a run would be deleted before reads repay its copy. The newest expiringBatches are then left out, so under a short
+// retention period each value is written once, and again only if it outlives that period.
+func (v *view) listMergeableFiles(limits *policy, horizonMs uint64) []*segmentFile {
+	files := v.getRetainedFiles()
+	if len(files) == 0 || horizonMs == 0 {
+		return files
+	}
+	if endMs := files[0].End.ClockMs; endMs >= horizonMs+expiringBatches*(v.active.ClockMs-endMs) {
+		return files
+	}
+	return dropNewestBatches(files, limits, expiringBatches)
+}
+
+func dropNewestBatches(files []*segmentFile, limits *policy, batchCount int) []*segmentFile {
+	var byteCount uint64
+	for count := 0; len(files) > 0 && count < batchCount*limits.segmentBatchFiles && byteCount < uint64(batchCount)*limits.segmentBatchBytes; count++ {
+		byteCount += files[len(files)-1].estimateHistoryBytes()
+		files = files[:len(files)-1]
+	}
+	return files
+}
+
 // planSegmentMerge leaves the newest segment, which live diffs still read.
 func (p *mergePlanner) planSegmentMerge() merge {
-	files := p.getRetainedFiles()
+	files := p.listMergeableFiles(p.limits, p.horizonMs)
 	if len(files) < 2 {
 		return merge{}
 	}

@@ -19,7 +19,7 @@ type policy struct {
 
 	// A flush is a checkpoint when the segments since the last one reach one of these limits, which
 	// bound the edges of a diff and the work of a restart, or are checkpointRatio times as large as
-	// the dirty nodes. The number of segments is scaled by the same random factor.
+	// the dirty nodes. The last two are scaled by such a factor, which is drawn once per checkpoint.
 	maxIntervalChanges  uint64
 	maxIntervalSegments int
 	checkpointRatio     uint64
@@ -48,6 +48,8 @@ type policy struct {
 	// maxMergeBacklogBytes is the size of the overdue segments of all stores from which their writes are slowed.
 	maxMergeBacklogBytes  int64
 	forwardTier, undoTier tierPolicy
+	// Forward runs of which maxForwardRuns fill the base wait for the base merge, and skip the copy of forwardTier.
+	maxForwardRuns uint64
 	// A diff reads the change indexes of up to maxIndexedSegments after the runs, and otherwise compares trees. The indexes
 	// are sequential, while a tree diff reads old leaves from all over the files. Only a backlog of merges exceeds it.
 	maxIndexedSegments uint32
@@ -83,7 +85,7 @@ var defaultPolicy = policy{
 	minReplayWorkAge:        6 * time.Second,
 	maxIntervalChanges:      1 << 20,
 	maxIntervalSegments:     failpoint.SelectLimit(24, 4),
-	checkpointRatio:         failpoint.SelectLimit[uint64](8, 1000),
+	checkpointRatio:         failpoint.SelectLimit[uint64](12, 1000),
 	checkpointPeriod:        12 * time.Second,
 	minPeriodicDirtyBytes:   8 << 20,
 	checkpointStepBytes:     failpoint.SelectLimit(4<<20, 8<<10),
@@ -91,13 +93,14 @@ var defaultPolicy = policy{
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
 	catalogBatchFiles:       8,
-	segmentBatchFiles:       failpoint.SelectLimit(12, 2),
-	segmentBatchBytes:       16 << 20,
+	segmentBatchFiles:       failpoint.SelectLimit(24, 2),
+	segmentBatchBytes:       32 << 20,
 	segmentBatchSpread:      1.0 / 3,
 	maxMergeBacklogBytes:    1 << 30,
 	forwardTier:             failpoint.SelectLimit(tierPolicy{10, 8}, tierPolicy{3, 2}),
+	maxForwardRuns:          failpoint.SelectLimit[uint64](40, 3),
 	undoTier:                failpoint.SelectLimit(tierPolicy{16, 6}, tierPolicy{3, 2}),
-	maxIndexedSegments:      failpoint.SelectLimit[uint32](64, 4),
+	maxIndexedSegments:      failpoint.SelectLimit[uint32](96, 4),
 	maxCachedDiffKeys:       failpoint.SelectLimit[uint64](4096, 256),
 	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
 	maxMergedFiles:          failpoint.SelectLimit(192, 8),
@@ -146,7 +149,7 @@ func (s *Store) ShouldFlush() bool {
 
 func (s *Store) hasManyChangesPerKey() bool {
 	limits := &s.environment.policy
-	return float64(s.interval.changeCount) >= s.flushJitter*float64(max(limits.minIntervalChanges, limits.maxChangesPerKey*s.active.KeyCount))
+	return float64(s.interval.changeCount) >= s.checkpointJitter*float64(max(limits.minIntervalChanges, limits.maxChangesPerKey*s.active.KeyCount))
 }
 
 // hasExpiredGarbage reports whether all history has expired and only a checkpoint is missing to
@@ -159,7 +162,7 @@ func (s *Store) hasExpiredGarbage() bool {
 func (s *Store) isCheckpointDue() bool {
 	limits := &s.environment.policy
 	return s.hasManyChangesPerKey() ||
-		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.flushJitter*float64(limits.maxIntervalSegments) ||
-		s.interval.payloadBytes >= limits.checkpointRatio*uint64(s.tree.DirtyBytes()) ||
-		s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes && time.Since(s.interval.startedAt).Seconds() >= s.flushJitter*limits.checkpointPeriod.Seconds()
+		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.checkpointJitter*float64(limits.maxIntervalSegments) ||
+		float64(s.interval.payloadBytes) >= s.checkpointJitter*float64(limits.checkpointRatio)*float64(s.tree.DirtyBytes()) ||
+		s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes && time.Since(s.interval.startedAt).Seconds() >= s.checkpointJitter*limits.checkpointPeriod.Seconds()
 }

@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
@@ -120,10 +119,7 @@ func (w *runWriter) addVersions(r *reader, key []byte, states []keyVersion) erro
 }
 
 func (w *runWriter) copyValue(r *reader, key []byte, value valueRef, streamID int) error {
-	w.buffer = slices.Grow(w.buffer[:0], int(value.size))[:value.size]
-	err := r.readStoredValue(key, value, w.buffer)
-	w.streams[streamID].Append(w.buffer)
-	return err
+	return w.streams[streamID].AppendFilled(int(value.size), func(destination []byte) error { return r.readStoredValue(key, value, destination) })
 }
 
 func (w *runWriter) finishGroup() {

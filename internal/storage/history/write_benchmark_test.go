@@ -72,8 +72,9 @@ func (w *datasetWriter) finishMerges() {
 }
 
 // BenchmarkWritePath reports the CPU time of a write on one replica, with its flushes and merges. "peak" is a
-// third of a node of that workload, of whose stores a third serve live diffs with old values. "aged" is a real-size
-// shard. Give -benchtime a count, such as 6000000x. In a CPU profile the measured part has the label phase=write.
+// third of a node of that workload, of whose stores a third serve live diffs with old values. "sustained" has its shards at
+// 750,000 writes/s with a retention of 60 s, and no diffs. "aged" is a real-size shard.
+// Give -benchtime a count, such as 6000000x. In a CPU profile the measured part has the label phase=write.
 func BenchmarkWritePath(b *testing.B) {
 	goheap.AdviseHugePages(3 << 30)
 	for _, shape := range []struct {
@@ -81,16 +82,23 @@ func BenchmarkWritePath(b *testing.B) {
 		storeCount, keyCount, writesPerEntry, entriesPerRoot int
 		zipfShare                                            float64
 		mix                                                  dataset.Mix
+		retentionMs                                          uint64
 	}{
-		{"peak", 100, 39_000, 12, 3, 0.5, dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}},
-		{"aged", 1, dataset.ShardRecordCount, 1000, 4, 0, dataset.AgingMix},
+		{"peak", 100, 39_000, 12, 3, 0.5, dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}, 0},
+		{"sustained", 25, 39_000, 36, 1, 0.5, dataset.Mix{Insert: 8, Delete: 4, Revert: 2, Rewrite: 1}, 60_000},
+		{"aged", 1, dataset.ShardRecordCount, 1000, 4, 0, dataset.AgingMix, 0},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			config := Config{MemoryBytes: defaultMemoryBytes / 3, ExtraTreeBytes: 1 << 30}
 			if shape.storeCount == 1 {
 				config.MemoryBytes = defaultMemoryBytes
 			}
-			environment, startTime := newTestEnvironment(b, config, defaultPolicy), measureProcessTime(b)
+			limits := defaultPolicy
+			if shape.retentionMs > 0 {
+				// The shard clock runs faster than the real one. A node's budget is that of 307 stores.
+				config.UnflushedBytes, limits.maintenanceInterval = defaultMemoryBytes/4*int64(shape.storeCount)/307, 100*time.Millisecond
+			}
+			environment, startTime := newTestEnvironment(b, config, limits), measureProcessTime(b)
 			writers := newDatasetWriters(b, environment, shape.storeCount, shape.keyCount, shape.zipfShare)
 			forEachWriter := func(action func(*datasetWriter)) (diskBytes int64) {
 				for _, w := range writers {
@@ -119,7 +127,9 @@ func BenchmarkWritePath(b *testing.B) {
 					continue
 				}
 				w.publish()
-				if storeIndex%3 == 2 {
+				if clockMs := w.store.view.Load().active.ClockMs; shape.retentionMs > 0 {
+					w.store.SetHorizon(clockMs - min(clockMs, shape.retentionMs))
+				} else if storeIndex%3 == 2 {
 					w.sumPages(DiffRequest{From: new(w.getRoot(1)), To: w.getRoot(0), OldValues: true})
 				}
 			}

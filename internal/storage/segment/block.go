@@ -68,3 +68,18 @@ func decodeBlock(buffer []byte, number uint64, stored []byte) ([]byte, error) {
 	}
 	return block, nil
 }
+
+// decodeFullBlock is decodeBlock for a file without streams.
+func decodeFullBlock(destination *Block, number uint64, stored []byte) error {
+	block, err := decodeBlock(destination[:], number, stored)
+	if err != nil {
+		return err
+	}
+	if len(block) != BlockBytes {
+		return fmt.Errorf("%w: block %#x: expected %d bytes, actual %d", ErrCorrupt, number, BlockBytes, len(block))
+	}
+	if &block[0] != &destination[0] {
+		copy(destination[:], block)
+	}
+	return nil
+}

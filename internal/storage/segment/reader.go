@@ -1,15 +1,10 @@
 package segment
 
-import (
-	"fmt"
-	"sync"
-)
+import "fmt"
 
 const (
 	readerSlotBits  = 7
 	readerSlotCount = 1 << readerSlotBits
-
-	maxRetainedBlocks = 48 << 20 / BlockBytes
 )
 
 // Block is a decoded block.
@@ -35,8 +30,9 @@ type Reader struct {
 	// Shared, unless nil, supplies the blocks of other Readers, and receives those that a second Reader decodes.
 	Shared BlockCache
 
-	slots    [readerSlotCount]readerSlot
-	retained map[uint64]*Block // nil before RetainBlocks
+	slots       [readerSlotCount]readerSlot
+	retained    map[uint64]retainedChunk // nil before RetainBlocks
+	storedChunk []byte
 	// lastShared is the last block from Shared.
 	lastShared readerSlot
 	stored     [maxStoredBlockBytes]byte
@@ -50,10 +46,8 @@ type readerSlot struct {
 
 // Reset empties the cache and keeps its memory.
 func (r *Reader) Reset() {
-	for _, block := range r.retained {
-		blockPool.Put(block)
-	}
-	r.retained, r.Shared, r.lastShared = nil, nil, readerSlot{}
+	r.releaseRetainedChunks()
+	r.Shared, r.lastShared = nil, readerSlot{}
 	if r.BytesRead == 0 {
 		return
 	}
@@ -92,39 +86,20 @@ func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
 	}
 	r.BytesRead += len(stored)
 	if slot.block == nil {
-		slot.block = blockPool.Get().(*Block)
+		slot.block = new(Block)
 	}
-	block, err := decodeBlock(slot.block[:], number, stored)
-	if err != nil {
+	if err := decodeFullBlock(slot.block, number, stored); err != nil {
 		return err
-	}
-	if len(block) != BlockBytes {
-		return fmt.Errorf("%w: block %#x: expected %d bytes, actual %d", ErrCorrupt, number, BlockBytes, len(block))
-	}
-	if &block[0] != &slot.block[0] {
-		copy(slot.block[:], block)
 	}
 	slot.file, slot.number = file, number
 	return nil
 }
 
-var blockPool = sync.Pool{New: func() any { return new(Block) }}
-
-// RetainBlocks makes the Reader keep up to maxRetainedBlocks blocks until Reset, for a caller that reads
-// a part of some files in random order. The files must not share addresses.
-func (r *Reader) RetainBlocks() { r.retained = map[uint64]*Block{} }
-
 func (r *Reader) getBlock(file *File, number uint64) (*Block, error) {
-	if block := r.retained[number]; block != nil {
-		return block, nil
-	}
-	if r.retained != nil && len(r.retained) < maxRetainedBlocks {
-		var slot readerSlot
-		if err := r.loadBlock(&slot, file, number); err != nil {
-			return nil, err
+	if r.retained != nil {
+		if block := r.getRetainedBlock(file, number); block != nil {
+			return block, nil
 		}
-		r.retained[number] = slot.block
-		return slot.block, nil
 	}
 	slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
 	if slot.file == file && slot.number == number {

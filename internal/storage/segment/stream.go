@@ -3,7 +3,9 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -41,11 +43,24 @@ func (f StreamFormat) getBlockNumber(index uint64) uint64 { return uint64(f.ID)<
 type Stream struct {
 	writer     *Writer
 	format     StreamFormat
-	block      []byte // not yet compressed
-	extent     []byte // stored blocks that are not yet in the file
-	lengths    []int  // of the blocks in extent
+	block      []byte        // not yet compressed
+	extent     []byte        // stored blocks that are not yet in the file
+	buffer     *extentBuffer // backs extent, unless that is small
+	lengths    []int         // of the blocks in extent
 	blockCount uint64
 	byteCount  uint64
+}
+
+// extentBuffer holds an extent and the block that completes it.
+type extentBuffer [extentBytes + 2*MaxStreamBlockBytes]byte
+
+var extentPool = sync.Pool{New: func() any { return new(extentBuffer) }}
+
+func (s *Stream) releaseBuffer() {
+	if s.buffer != nil {
+		extentPool.Put(s.buffer)
+	}
+	s.buffer, s.extent = nil, nil
 }
 
 // AddStream adds a stream with a new ID. WriteAt must not be used on the same Writer.
@@ -60,14 +75,29 @@ func (s *Stream) Len() uint64 { return s.byteCount }
 
 // Append adds data, which StreamReader.ReadAt finds at the previous Len.
 func (s *Stream) Append(data []byte) {
-	s.byteCount += uint64(len(data))
-	for len(s.block)+len(data) >= s.format.BlockBytes {
-		count := s.format.BlockBytes - len(s.block)
-		s.block, data = append(s.block, data[:count]...), data[count:]
-		s.storeBlock(s.block)
-		s.block = s.block[:0]
+	_ = s.AppendFilled(len(data), func(destination []byte) error { // The copy cannot fail.
+		copy(destination, data)
+		return nil
+	})
+}
+
+// AppendFilled is Append for byteCount bytes that fill supplies. It saves a copy.
+func (s *Stream) AppendFilled(byteCount int, fill func(destination []byte) error) error {
+	start := len(s.block)
+	s.block = slices.Grow(s.block, byteCount)[:start+byteCount]
+	if err := fill(s.block[start:]); err != nil {
+		s.block = s.block[:start]
+		return err
 	}
-	s.block = append(s.block, data...)
+	s.byteCount += uint64(byteCount)
+	if len(s.block) >= s.format.BlockBytes {
+		rest := s.block
+		for ; len(rest) >= s.format.BlockBytes; rest = rest[s.format.BlockBytes:] {
+			s.storeBlock(rest[:s.format.BlockBytes])
+		}
+		s.block = append(s.block[:0], rest...)
+	}
+	return nil
 }
 
 // AppendBlock adds one block of 1 to MaxStreamBlockBytes bytes, for StreamReader.ReadBlock.
@@ -78,8 +108,9 @@ func (s *Stream) AppendBlock(block []byte) {
 
 func (s *Stream) storeBlock(block []byte) {
 	start := len(s.extent)
-	if start >= extentBytes/8 {
-		s.extent = slices.Grow(s.extent, extentBytes+MaxStreamBlockBytes-start)
+	if s.buffer == nil && start >= BlockBytes {
+		s.buffer = extentPool.Get().(*extentBuffer)
+		s.extent = append(s.buffer[:0], s.extent...)
 	}
 	s.extent = appendBlock(s.extent, s.format.getBlockNumber(s.blockCount), block, s.format.IsArchival)
 	s.lengths = append(s.lengths, len(s.extent)-start)
@@ -167,7 +198,7 @@ func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
 			maxBytes = min(len(r.window)*5/2, maxReadAheadBytes)
 		}
 		r.windowStart = index
-		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, maxBytes, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
+		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, blockLimit{math.MaxInt, maxBytes}, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
 		if err != nil {
 			r.windowEnds = r.windowEnds[:0]
 			return nil, err
@@ -202,9 +233,12 @@ func (r *StreamReader) ReadAt(offset uint64, destination []byte) error {
 	return nil
 }
 
-// readStoredBlocks reads one block and those that follow it in its extent, up to maxBytes in all. It
+// blockLimit bounds one read of consecutive blocks.
+type blockLimit struct{ blockCount, storedBytes int }
+
+// readStoredBlocks reads one block and those that follow it in its extent, up to limit. It
 // appends the end offset of each to ends.
-func (f *File) readStoredBlocks(number uint64, maxBytes int, isScan bool, buffer []byte, ends []int) ([]byte, []int, error) {
+func (f *File) readStoredBlocks(number uint64, limit blockLimit, isScan bool, buffer []byte, ends []int) ([]byte, []int, error) {
 	if err := f.acquire(); err != nil {
 		return buffer, ends, err
 	}
@@ -218,7 +252,7 @@ func (f *File) readStoredBlocks(number uint64, maxBytes int, isScan bool, buffer
 	}
 	for index, byteCount := first, 0; index < extentEnd; index++ {
 		byteCount += f.table.getLength(index)
-		if index > first && byteCount > maxBytes {
+		if index > first && (byteCount > limit.storedBytes || index-first >= limit.blockCount) {
 			break
 		}
 		ends = append(ends, byteCount)

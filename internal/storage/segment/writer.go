@@ -107,6 +107,9 @@ func (w *Writer) Err() error { return w.err }
 // Abandon closes the file without completing it.
 func (w *Writer) Abandon() error {
 	outputPool.Put(w.buffer)
+	for _, stream := range w.streams {
+		stream.releaseBuffer()
+	}
 	w.buffer, w.output, w.streams = nil, nil, nil
 	return w.file.Close()
 }
