@@ -25,7 +25,7 @@ func BenchmarkPutAsync(b *testing.B) {
 				for reader.Reset(request.Transactions); reader.Next(); {
 					transactionCount++
 				}
-				return &writeAnswer{Outcomes: outcomes[:transactionCount]}
+				return &writeAnswer{CommandResult: wire.CommandResult{Outcomes: outcomes[:transactionCount]}}
 			})
 			client, ctx, value := fake.newClient(b, Config{}), context.Background(), make([]byte, 250)
 			keys := make([][]byte, 1<<14)

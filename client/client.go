@@ -64,6 +64,7 @@ type Client struct {
 	// cluster is nil until the first topology arrives, and then never changes.
 	cluster     atomic.Pointer[cluster]
 	completions completionQueue
+	batches     batchPool
 	// bufferedBytes is the memory charged to writes that are not acknowledged.
 	bufferedBytes atomic.Int64
 	// readAheadBytes is the used part of Config.ReadAheadBytes.
@@ -88,6 +89,7 @@ func New(config Config) (*Client, error) {
 	}
 	config.Endpoints, config.Timeout = slices.Compact(slices.Sorted(slices.Values(config.Endpoints))), cmp.Or(config.Timeout, defaultTimeout)
 	c := &Client{config: config}
+	c.completions.batches = &c.batches
 	for _, endpoint := range config.Endpoints {
 		if err := c.validateAddress(endpoint); err != nil {
 			return nil, err

@@ -41,7 +41,7 @@ type cluster struct {
 
 	lastRequestID atomic.Uint64
 	// writers is allocated by the first write; see getWriter.
-	writers atomic.Pointer[[]atomic.Pointer[writerPair]]
+	writers atomic.Pointer[[]atomic.Pointer[writerPage]]
 	// writersDue is when the monitor next visits the writers; see checkWritersBy.
 	writersDue atomic.Int64
 	hub        doorbellHub
@@ -215,7 +215,11 @@ func (c *cluster) runMonitor() {
 			writer.handleTick(now)
 		}
 	}
-	if isActive || c.client.bufferedBytes.Load() > 0 {
+	isWriting := c.client.bufferedBytes.Load() > 0
+	if !isWriting {
+		c.client.batches.releaseMemory()
+	}
+	if isActive || isWriting {
 		c.armMonitor()
 	}
 }

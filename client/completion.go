@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -11,35 +10,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// batchResult is a node's answer to an applied batch.
-type batchResult struct {
-	shard                  uint32
-	position               Position
-	outcomes, ownPositions []byte
-}
-
-type transactionOutcome struct {
-	result  WriteResult
-	outcome wire.Outcome
-}
-
-// iterateOutcomes yields the transactions of batch that are not abandoned.
-func (r *batchResult) iterateOutcomes(batch *writeBatch) iter.Seq2[*transaction, transactionOutcome] {
-	return func(yield func(*transaction, transactionOutcome) bool) {
-		ownPositions := r.ownPositions
-		for index := range batch.transactions {
-			pending, result := &batch.transactions[index], WriteResult{Shard: r.shard}
-			result.Position, ownPositions = wire.TakeOwnPosition(ownPositions, index, r.position)
-			if !pending.isAbandoned && !yield(pending, transactionOutcome{result, r.outcomes[index]}) {
-				return
-			}
-		}
-	}
-}
-
-// interpret returns the caller's view of the transaction.
-func (o transactionOutcome) interpret() (WriteResult, error) {
-	result, outcome := o.result, o.outcome
+// interpretOutcome returns the caller's view of a transaction.
+func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, error) {
 	switch outcome {
 	case wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeReplaced:
 		result.Changed, result.Replaced = outcome != wire.OutcomeUnchanged, outcome == wire.OutcomeReplaced
@@ -52,13 +24,36 @@ func (o transactionOutcome) interpret() (WriteResult, error) {
 	return result, apierror.New(apierror.OutcomeUnknown, "shard %d: the node reported the unknown outcome %d", result.Shard, outcome)
 }
 
-// completion is either an applied batch with its outcomes, or one callback with its error.
+// completion is either an applied batch, or one callback with its error.
 type completion struct {
-	batch  *writeBatch
-	result batchResult
+	shard uint32
+
+	batch        *writeBatch
+	position     Position
+	ownPositions []byte
 
 	done func(WriteResult, error)
 	err  error
+}
+
+// indexedResult is the result of the transaction at index of a batch, before its outcome is interpreted.
+type indexedResult struct {
+	index  int
+	result WriteResult
+}
+
+// iterateResults yields the transactions of the batch that are not abandoned.
+func (c *completion) iterateResults(yield func(*transaction, indexedResult) bool) {
+	ownPositions := c.ownPositions
+	for index := range c.batch.transactions {
+		pending, result := &c.batch.transactions[index], WriteResult{Shard: c.shard, Position: c.position}
+		if len(ownPositions) > 0 {
+			result.Position, ownPositions = wire.TakeOwnPosition(ownPositions, index, c.position)
+		}
+		if !pending.isAbandoned && !yield(pending, indexedResult{index, result}) {
+			return
+		}
+	}
 }
 
 // completionQueue runs the callbacks of asynchronous writes in order, on a goroutine that exists only
@@ -67,6 +62,7 @@ type completion struct {
 type completionQueue struct {
 	// queuedBytes is the memory charged to acknowledged batches whose callbacks have not started.
 	queuedBytes atomic.Int64
+	batches     *batchPool
 
 	mutex        sync.Mutex // Guards the fields below.
 	queue, spare []completion
@@ -77,10 +73,21 @@ type completionQueue struct {
 }
 
 func (q *completionQueue) push(item completion) {
+	q.add(item)
+	q.start()
+}
+
+// add queues item. It may wait until the next call of start.
+func (q *completionQueue) add(item completion) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.queue = append(q.queue, item)
-	if !q.isRunning {
+}
+
+func (q *completionQueue) start() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isRunning && len(q.queue) > 0 {
 		q.isRunning = true
 		go q.runCallbacks()
 	}
@@ -105,17 +112,17 @@ func (q *completionQueue) runCallbacks() {
 
 func (q *completionQueue) complete(item *completion) {
 	if item.batch == nil {
-		q.invoke(item.done, WriteResult{Shard: item.result.shard}, item.err)
+		q.invoke(item.done, WriteResult{Shard: item.shard}, item.err)
 		return
 	}
 	q.queuedBytes.Add(-int64(item.batch.chargedBytes))
-	for pending, outcome := range item.result.iterateOutcomes(item.batch) {
+	for pending, outcome := range item.iterateResults {
 		if pending.waiter == nil {
-			result, err := outcome.interpret()
+			result, err := interpretOutcome(outcome.result, pending.outcome)
 			q.invoke(pending.done, result, err)
 		}
 	}
-	item.batch.recycle()
+	q.batches.recycle(item.batch)
 }
 
 func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResult, err error) {

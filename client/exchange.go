@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -35,17 +38,6 @@ var (
 	pagesField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "pages")
 )
 
-// pendingRequest is a read, or an attempt of a write batch, that was sent and is not answered.
-type pendingRequest struct {
-	read   *readCall
-	writer *shardWriter
-	// batch is for register, whose caller holds the mutex of writer.
-	batch           *writeBatch
-	byteCount       int
-	uploadEndBytes  uint64
-	sentAt, timeout time.Duration
-}
-
 // exchange is one Exchange stream with a sending and a receiving goroutine. Whatever it accepts is
 // reported back exactly once, by a response or by the stream's failure.
 type exchange struct {
@@ -58,13 +50,18 @@ type exchange struct {
 	mutex sync.Mutex // Guards the fields below.
 	err   *Error     // Set once, when the stream fails.
 	// Writers hand over their batches only when a message is built, so batches grow until then.
-	queuedWriters []*shardWriter
+	queuedWriters []queuedWriter
 	queuedReads   []*readCall
-	pending       map[uint64]pendingRequest
-	window        writeWindow
-	upload        uploadProgress
-	slot          sendSlot
-	silence       rpc.SilenceDetector
+	// sentWrites, in the order of their IDs, and sentReads have the requests that are not answered.
+	sentWrites    []sentWrites
+	sentReads     map[uint64]*readCall
+	spareAttempts []writeAttempt
+	// lastAttemptCount is the number of batches in the last message that had any.
+	lastAttemptCount int
+	window           writeWindow
+	upload           uploadProgress
+	slot             sendSlot
+	silence          rpc.SilenceDetector
 	// seenUploadAdvancedAt is node.uploadAdvancedAt as of the last tick.
 	seenUploadAdvancedAt time.Duration
 	// idleTickCount counts the monitor's ticks since the last request was enqueued or outstanding.
@@ -75,13 +72,13 @@ type exchange struct {
 
 func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
 	ctx, cancel := context.WithCancel(node.cluster.lifetime)
-	e := &exchange{node: node, lane: lane, connection: connection, cancel: cancel, wake: make(chan struct{}, 1), pending: map[uint64]pendingRequest{}}
+	e := &exchange{node: node, lane: lane, connection: connection, cancel: cancel, wake: make(chan struct{}, 1), sentReads: map[uint64]*readCall{}}
 	go e.runSender(ctx)
 	return e
 }
 
 // enqueue accepts a writer with batches to send, or a read. It returns the error of a failed stream.
-func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
+func (e *exchange) enqueue(writer *queuedWriter, read *readCall) *Error {
 	if read != nil && e.lane == readLane && e.node.enqueueInSlot(read) {
 		return nil
 	}
@@ -89,7 +86,7 @@ func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
 	e.idleTickCount, e.isPrimary = 0, e.lane == writeLane || e.lane == pageLane && !read.isFallback
 	if err == nil && writer != nil {
-		e.queuedWriters = append(e.queuedWriters, writer)
+		e.queuedWriters = append(e.queuedWriters, *writer)
 	} else if err == nil {
 		e.queuedReads = append(e.queuedReads, read)
 	}
@@ -101,21 +98,15 @@ func (e *exchange) enqueue(writer *shardWriter, read *readCall) *Error {
 	return err
 }
 
-// register records a request that is about to be sent. It returns the error of a failed stream.
-func (e *exchange) register(id uint64, request pendingRequest) *Error {
+// takeReads moves the queued reads to sentReads, and returns them. It reuses buffer.
+func (e *exchange) takeReads(buffer []*readCall) (reads []*readCall) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.err == nil {
-		if request.writer != nil {
-			e.window.timeout = request.timeout
-			e.window.recordSend(request.sentAt, request.byteCount)
-			e.upload.recordSentBytes(uint64(request.byteCount), e.getSocket)
-			e.upload.presumeUpload(request.batch, request.sentAt)
-			request.uploadEndBytes, request.batch.uploadEndBytes = e.upload.sentBytes, e.upload.sentBytes
-		}
-		e.pending[id] = request
+	reads, e.queuedReads = e.queuedReads, buffer[:0]
+	for _, read := range reads {
+		e.sentReads[read.id] = read
 	}
-	return e.err
+	return reads
 }
 
 func (e *exchange) runSender(ctx context.Context) {
@@ -129,20 +120,21 @@ func (e *exchange) runSender(ctx context.Context) {
 	e.mutex.Unlock()
 	go e.runReceiver(stream)
 	var (
-		reads   []*readCall
-		buffer  []byte
-		scratch rootdiffv1.ShardWrite
-		sentAt  time.Duration
+		reads []*readCall
+		// IDs start at 1, since 0 means that a batch has no attempt.
+		writes = writeMessage{sentWrites: sentWrites{firstID: 1}, stream: e}
+		fields []byte
 	)
-	send := func() {
+	send := func(now time.Duration) {
 		if e.lane == writeLane {
-			buffer = protowire.AppendVarint(protowire.AppendTag(buffer, sentAtField, protowire.VarintType), uint64(sentAt.Microseconds()))
+			fields = protowire.AppendVarint(protowire.AppendTag(fields, sentAtField, protowire.VarintType), uint64(now.Microseconds()))
+			fields = rpc.AppendFieldHeader(fields, writesField, len(writes.packed))
 		}
 		// io.EOF means that the stream has ended, and the receiver gets the reason.
-		if err := stream.SendMsg(rpc.Raw(bytes.Clone(buffer))); err != nil && !errors.Is(err, io.EOF) {
+		if err := stream.SendMsg(rpc.Raw(bytes.Join([][]byte{fields, writes.packed}, nil))); err != nil && !errors.Is(err, io.EOF) {
 			e.fail(convertStreamError(e.node.address, err), true)
 		}
-		buffer = buffer[:0]
+		fields, writes.packed = fields[:0], writes.packed[:0]
 	}
 	for {
 		select {
@@ -150,37 +142,20 @@ func (e *exchange) runSender(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		e.mutex.Lock()
-		writerCount := len(e.queuedWriters)
-		reads, e.queuedReads = e.queuedReads, reads[:0]
-		e.mutex.Unlock()
-		now, isBacklogged := getMonotonicTime(), false
-		sentAt = now
-		for range writerCount {
-			writer, earliestDeadline := e.takeWriter(now)
-			if writer == nil {
-				break
-			}
-			buffer = writer.appendWrites(buffer, e, &scratch, now, earliestDeadline)
-			if len(buffer) >= messageBytes {
-				isBacklogged = true
-				send()
-			}
-		}
+		now := getMonotonicTime()
+		e.packWrites(&writes, now)
+		isBacklogged := len(writes.packed) >= messageBytes
+		reads = e.takeReads(reads)
 		for _, read := range reads {
-			if err := e.register(read.id, pendingRequest{read: read}); err != nil {
-				read.handleFailure(err)
-				continue
+			if len(fields)+len(writes.packed) >= messageBytes {
+				send(now)
 			}
-			buffer = rpc.AppendField(buffer, read.field, read.request)
-			if len(buffer) >= messageBytes {
-				send()
-			}
+			fields = rpc.AppendField(fields, read.field, read.request)
 		}
 		clear(reads)
 		e.node.cluster.armMonitor()
-		if len(buffer) > 0 {
-			send()
+		if len(fields)+len(writes.packed) > 0 {
+			send(now)
 		}
 		e.mutex.Lock()
 		nextSlot := e.slot.getNextAfter(now)
@@ -190,17 +165,6 @@ func (e *exchange) runSender(ctx context.Context) {
 			time.Sleep(nextSlot - getMonotonicTime())
 		}
 	}
-}
-
-// takeWriter returns the writer that has waited longest, or nil while the window is full.
-func (e *exchange) takeWriter(now time.Duration) (writer *shardWriter, earliestDeadline time.Duration) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if len(e.queuedWriters) == 0 || !e.window.admitSend(now) {
-		return nil, 0
-	}
-	writer, e.queuedWriters = e.queuedWriters[0], e.queuedWriters[1:]
-	return writer, e.window.getEarliestDeadline(now)
 }
 
 // wakeIfSendable wakes the sender for what it has left in the queues. It requires the mutex.
@@ -223,12 +187,19 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 	e.mutex.Lock()
 	e.window.roundTripTime = roundTripTime
 	e.mutex.Unlock()
+	var (
+		answers  []wire.WriteAnswer
+		attempts []writeAttempt
+	)
 	for {
 		var buffer rpc.Raw
 		var responses rootdiffv1.Responses
 		err := stream.RecvMsg(&buffer)
 		if err == nil {
 			err = responses.UnmarshalVTUnsafe(buffer)
+		}
+		if err == nil {
+			answers, err = wire.DecodeWriteAnswers(answers[:0], responses.Writes)
 		}
 		if err != nil {
 			// Only an error that the node has returned has details.
@@ -239,23 +210,20 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 		now := getMonotonicTime()
 		e.mutex.Lock()
 		e.silence.Reset()
-		if len(responses.Writes) > 0 {
+		if len(answers) > 0 {
 			e.slot = sendSlot{time.Duration(responses.SendSlotUs) * time.Microsecond, time.Duration(responses.BatchWindowUs) * time.Microsecond}
-		}
-		for _, result := range responses.Writes {
-			if request := e.pending[result.Id]; request.writer != nil {
-				e.upload.recordAnswer(request.uploadEndBytes)
-				e.window.recordAnswer(now, request.sentAt, request.byteCount, result.Error != nil)
-			}
+			attempts = e.takeAttempts(attempts[:0], answers, now)
 		}
 		e.wakeIfSendable(now)
 		e.mutex.Unlock()
-		for _, result := range responses.Writes {
-			if request := e.takePending(result.Id); request.writer != nil {
-				request.writer.handleResult(result)
-			}
+		resultCount := len(answers) + len(responses.Reads) + len(responses.Roots) + len(responses.Pages)
+		if resultCount > 0 && e.node.silenceCount.Load() != 0 {
+			e.node.silenceCount.Store(0)
 		}
-		if len(responses.Writes)+len(responses.Reads)+len(responses.Roots)+len(responses.Pages) > 1 {
+		if len(answers) > 0 {
+			e.deliverAnswers(attempts, answers)
+		}
+		if resultCount > 1 {
 			buffer = nil // No single result may recycle it.
 		}
 		deliverReads(e, responses.Reads, buffer)
@@ -266,23 +234,20 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 
 func deliverReads[Result readResult](e *exchange, results []Result, buffer []byte) {
 	for _, result := range results {
-		if request := e.takePending(result.GetId()); request.read != nil {
-			request.read.buffer = buffer
-			request.read.handleResult(result)
+		if read := e.takeSentRead(result.GetId()); read != nil {
+			read.buffer = buffer
+			read.handleResult(result)
 		}
 	}
 }
 
-// takePending returns the zero value if the stream has failed or id is unknown.
-func (e *exchange) takePending(id uint64) pendingRequest {
-	if e.node.silenceCount.Load() != 0 {
-		e.node.silenceCount.Store(0)
-	}
+// takeSentRead returns nil if the stream has failed or id is unknown.
+func (e *exchange) takeSentRead(id uint64) *readCall {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	request := e.pending[id]
-	delete(e.pending, id)
-	return request
+	read := e.sentReads[id]
+	delete(e.sentReads, id)
+	return read
 }
 
 func (e *exchange) getSocket() net.Conn { return e.node.cluster.client.pool.GetSocket(e.node.address) }
@@ -292,7 +257,7 @@ func (e *exchange) handleTick(isLate bool) bool {
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
 	e.mutex.Lock()
 	e.wakeIfSendable(getMonotonicTime())
-	isActive := len(e.pending)+len(e.queuedWriters)+len(e.queuedReads) > 0
+	isActive := len(e.sentWrites)+len(e.sentReads)+len(e.queuedWriters)+len(e.queuedReads) > 0
 	if isActive {
 		e.idleTickCount = 0
 	} else {
@@ -332,19 +297,19 @@ func (e *exchange) fail(err *Error, mayApply bool) {
 		e.mutex.Unlock()
 		return
 	}
-	pending, writers, reads := e.pending, e.queuedWriters, e.queuedReads
-	e.err, e.pending, e.queuedWriters, e.queuedReads = err, nil, nil, nil
+	queuedWriters, sentWrites, reads := e.queuedWriters, e.sentWrites, slices.AppendSeq(e.queuedReads, maps.Values(e.sentReads))
+	e.err, e.queuedWriters, e.sentWrites, e.queuedReads, e.sentReads = err, nil, nil, nil, nil
 	e.mutex.Unlock()
 	e.cancel()
-	for _, request := range pending {
-		if request.writer != nil {
-			writers = append(writers, request.writer)
-		} else {
-			reads = append(reads, request.read)
-		}
+	for _, queued := range queuedWriters {
+		queued.writer.handleStreamFailure(e, err, mayApply)
 	}
-	for _, writer := range writers {
-		writer.handleStreamFailure(e, err, mayApply)
+	for _, sent := range sentWrites {
+		for _, attempt := range sent.attempts {
+			if attempt.writer != nil {
+				attempt.writer.handleStreamFailure(e, err, mayApply)
+			}
+		}
 	}
 	for _, read := range reads {
 		read.handleFailure(err)

@@ -33,7 +33,7 @@ const (
 )
 
 // writeFault decides what a node does with a write. apply executes it. A nil result is never answered.
-type writeFault func(node *fakeNode, request *rootdiffv1.ShardWrite, apply func() *rootdiffv1.ShardWriteResult) *rootdiffv1.ShardWriteResult
+type writeFault func(node *fakeNode, request *shardWrite, apply func() *writeAnswer) *writeAnswer
 
 // fakeCluster serves the routed protocol from one in-memory state on several nodes. Its mutex guards
 // everything, and is held while a fault runs.
@@ -84,7 +84,7 @@ type fakeShard struct {
 	versions []fakeVersion
 	// The versions before firstRetained have expired.
 	firstRetained int
-	sessions      map[string][]*rootdiffv1.ShardWriteResult
+	sessions      map[string][]*writeAnswer
 	// A new session needs a known_index of at least expiredIndex.
 	expiredIndex uint64
 }
@@ -130,7 +130,7 @@ func (f *fakeCluster) startNode(t testing.TB, id uint32) *fakeNode {
 func (f *fakeCluster) resetState() {
 	f.id[0]++
 	for index := range f.shards {
-		f.shards[index] = &fakeShard{sessions: map[string][]*rootdiffv1.ShardWriteResult{},
+		f.shards[index] = &fakeShard{sessions: map[string][]*writeAnswer{},
 			versions: []fakeVersion{{root: wire.Root{Hash: tree.EmptyRoot()}, contents: map[string]fakeValue{}}}}
 	}
 }
@@ -266,8 +266,8 @@ func (n *fakeNode) Exchange(stream grpc.BidiStreamingServer[rootdiffv1.Requests,
 	}
 }
 
-func newRefusal(code Code) *rootdiffv1.ShardWriteResult {
-	return &rootdiffv1.ShardWriteResult{Error: &rootdiffv1.Error{Code: string(code), Message: "injected"}}
+func newRefusal(code Code) *writeAnswer {
+	return &writeAnswer{Error: &rootdiffv1.Error{Code: string(code), Message: "injected"}}
 }
 
 func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Responses {
@@ -278,9 +278,11 @@ func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Res
 		f.messageCount++
 	}
 	responses := new(rootdiffv1.Responses)
-	for _, request := range requests.Writes {
-		var result *rootdiffv1.ShardWriteResult
-		switch apply := func() *rootdiffv1.ShardWriteResult { return f.applyWrite(request) }; {
+	for decoder := wire.NewDecoder(requests.Writes); decoder.Len() > 0; {
+		request := new(shardWrite)
+		decoder.ReadShardWrite(request)
+		var result *writeAnswer
+		switch apply := func() *writeAnswer { return f.applyWrite(request) }; {
 		case n.id != f.leaderID:
 			result = newRefusal(apierror.NotLeader)
 			result.Error.Leader = f.leaderID
@@ -290,8 +292,7 @@ func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Res
 			result = apply()
 		}
 		if result != nil {
-			responses.Writes = append(responses.Writes, &rootdiffv1.ShardWriteResult{Id: request.Id, Error: result.Error,
-				Epoch: result.Epoch, Generation: result.Generation, Outcomes: result.Outcomes})
+			responses.Writes = wire.AppendWriteAnswer(responses.Writes, &writeAnswer{ID: request.ID, Error: result.Error, CommandResult: result.CommandResult})
 		}
 	}
 	for _, request := range requests.Reads {
@@ -325,9 +326,9 @@ func (n *fakeNode) answerRequests(requests *rootdiffv1.Requests) *rootdiffv1.Res
 	return responses
 }
 
-func (f *fakeCluster) applyWrite(request *rootdiffv1.ShardWrite) *rootdiffv1.ShardWriteResult {
+func (f *fakeCluster) applyWrite(request *shardWrite) *writeAnswer {
 	shard := f.shards[request.Shard]
-	results, isOpen := shard.sessions[string(request.Session)]
+	results, isOpen := shard.sessions[string(request.Session[:])]
 	switch {
 	case !isOpen && request.KnownIndex < shard.expiredIndex:
 		refusal := newRefusal(apierror.SessionExpired)
@@ -342,7 +343,7 @@ func (f *fakeCluster) applyWrite(request *rootdiffv1.ShardWrite) *rootdiffv1.Sha
 	}
 	next := shard.getCurrent()
 	next.contents, next.depth = maps.Clone(next.contents), wire.MaxDepth
-	result := new(rootdiffv1.ShardWriteResult)
+	result := new(writeAnswer)
 	var reader wire.TransactionReader
 	for reader.Reset(request.Transactions); reader.Next(); {
 		result.Outcomes = append(result.Outcomes, f.applyTransaction(next.contents, &reader))
@@ -352,8 +353,8 @@ func (f *fakeCluster) applyWrite(request *rootdiffv1.ShardWrite) *rootdiffv1.Sha
 		next.root = wire.Root{Position: Position{Epoch: 1, Generation: next.root.Generation + 1}, Hash: tree.HashValue(fmt.Append(nil, next.contents))}
 		shard.versions = append(shard.versions, next)
 	}
-	result.Epoch, result.Generation = next.root.Epoch, next.root.Generation
-	shard.sessions[string(request.Session)] = append(results, result)
+	result.Position = next.root.Position
+	shard.sessions[string(request.Session[:])] = append(results, result)
 	return result
 }
 

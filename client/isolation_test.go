@@ -31,7 +31,7 @@ func findKeyInShard(shard, shardCount uint32) []byte {
 func TestCallbackWritesWhileAcknowledgedWritesFillTheBuffer(t *testing.T) {
 	fake := startFakeCluster(t, 1)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
-		return &writeAnswer{Outcomes: []byte{wire.OutcomeChanged}}
+		return &writeAnswer{CommandResult: wire.CommandResult{Outcomes: []byte{wire.OutcomeChanged}}}
 	})
 	client, value := fake.newClient(t, Config{}), make([]byte, wire.MaxValueBytes)
 	isFull, result := make(chan struct{}), make(chan error, 1)

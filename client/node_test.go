@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
 
 func TestWriteAfterIdleStreamClosedGoesToSameLeader(t *testing.T) {
@@ -24,7 +22,7 @@ func TestWriteAfterIdleStreamClosedGoesToSameLeader(t *testing.T) {
 	leader.closeIfIdle(stream)
 	require.Empty(t, leader.appendExchanges(nil))
 	var nodeIDs []uint32
-	fake.setWriteFault(func(node *fakeNode, _ *rootdiffv1.ShardWrite, apply func() *rootdiffv1.ShardWriteResult) *rootdiffv1.ShardWriteResult {
+	fake.setWriteFault(func(node *fakeNode, _ *shardWrite, apply func() *writeAnswer) *writeAnswer {
 		nodeIDs = append(nodeIDs, node.id)
 		return apply()
 	})

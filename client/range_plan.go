@@ -41,11 +41,11 @@ type rangePlan struct {
 
 type plannedRange struct {
 	KeyRange
-	prefetch *prefetch
+	prefetch *pagePrefetch
 }
 
-// prefetch is a page request that no caller waits for yet.
-type prefetch struct {
+// pagePrefetch is a page request that no caller waits for yet.
+type pagePrefetch struct {
 	call   *readCall
 	nodeID uint32
 	// releaseBytes returns its share of Config.ReadAheadBytes. It also runs when the call's context ends.
@@ -60,16 +60,16 @@ const (
 	prefetchAdopted
 )
 
-func (p *prefetch) isDone() bool { return p.state.Load()&prefetchDone != 0 }
+func (p *pagePrefetch) isDone() bool { return p.state.Load()&prefetchDone != 0 }
 
-func (p *prefetch) handleCallDone() {
+func (p *pagePrefetch) handleCallDone() {
 	if p.state.Or(prefetchDone)&prefetchAdopted != 0 {
 		p.completeSuccessor()
 	}
 }
 
 // adopt makes call, which has not been sent, end with the result of p, or send its own request if p fails.
-func (p *prefetch) adopt(call *readCall) {
+func (p *pagePrefetch) adopt(call *readCall) {
 	p.releaseBytes()
 	p.successor = call
 	if p.state.Or(prefetchAdopted)&prefetchDone != 0 {
@@ -77,7 +77,7 @@ func (p *prefetch) adopt(call *readCall) {
 	}
 }
 
-func (p *prefetch) completeSuccessor() {
+func (p *pagePrefetch) completeSuccessor() {
 	if p.call.err != nil {
 		p.successor.sendAttempt()
 		return
@@ -187,7 +187,7 @@ func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
 	}
 	call := r.cluster.newRead(ctx, r.shard, pagesField)
 	nodeID := r.plan.selectReplica(r.cluster, r.shard, planned.AfterKey)
-	planned.prefetch = &prefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
+	planned.prefetch = &pagePrefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
 	call.prefetchNodeID, call.isSinglePass, call.onDone = nodeID, true, planned.prefetch.handleCallDone
 	call.start(r.newPageRequest(call, planned.KeyRange, wire.MaxPageBytes, 0))
 	return true

@@ -18,13 +18,17 @@ func (s sendSlot) getNextAfter(sentAt time.Duration) time.Duration {
 	return earliest + ((s.at-earliest)%s.period+s.period)%s.period
 }
 
-// minSharedSlotPeriod is a batch window that only a node with queueing has.
-const minSharedSlotPeriod = 40 * time.Millisecond
+const (
+	// minSharedSlotPeriod is a batch window that only a node with queueing has.
+	minSharedSlotPeriod = 40 * time.Millisecond
+	// minSharedBatchCount is the number of batches per message from which a client is one of a node's main writers.
+	minSharedBatchCount = 8
+)
 
-// isSharedWithGets reports whether gets should travel with the writes. They then take as long as writes, but
-// need no messages of their own, which are most of a writing client's. That pays while the node is short of CPU.
-func (s sendSlot) isSharedWithGets(now time.Duration) bool {
-	return s.period >= minSharedSlotPeriod && now < s.at+writeAgePeriod
+// isSharedWithGets reports whether gets should travel with the writes, whose last message had batchCount batches. They then take as
+// long as writes, but need no messages of their own, each of which costs as much as twenty writes.
+func (s sendSlot) isSharedWithGets(now time.Duration, batchCount int) bool {
+	return (s.period >= minSharedSlotPeriod || s.period > 0 && batchCount >= minSharedBatchCount) && now < s.at+writeAgePeriod
 }
 
 // enqueueInSlot queues a get on the stream of n's writes if that shares its slots, and reports whether it did.
@@ -36,7 +40,7 @@ func (n *node) enqueueInSlot(read *readCall) bool {
 		return false
 	}
 	stream.mutex.Lock()
-	slot := stream.slot
+	slot, batchCount := stream.slot, stream.lastAttemptCount
 	stream.mutex.Unlock()
-	return slot.isSharedWithGets(getMonotonicTime()) && stream.enqueue(nil, read) == nil
+	return slot.isSharedWithGets(getMonotonicTime(), batchCount) && stream.enqueue(nil, read) == nil
 }

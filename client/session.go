@@ -22,16 +22,16 @@ const (
 	certainExpiryAge = wire.SessionLifetime / 2
 )
 
-func (w *shardWriter) assignSequence(batch *writeBatch) {
-	if w.session == nil {
-		w.session, w.sessionKnownIndex = make([]byte, 16), w.knownIndex
-		rand.Read(w.session)
+func (w *shardWriter) assignSequence(batch *writeBatch, now time.Time) {
+	if w.session == (wire.SessionID{}) {
+		w.sessionKnownIndex = w.knownIndex
+		rand.Read(w.session[:])
 	}
 	if batch.liveCount < len(batch.transactions) {
 		batch.removeAbandoned()
 	}
 	w.lastSequence++
-	batch.sequence, batch.isClosed, batch.firstSentAt = w.lastSequence, true, time.Now()
+	batch.sequence, batch.isClosed, batch.firstSentAt = w.lastSequence, true, now
 }
 
 func (w *shardWriter) startDrain(err *Error) {
@@ -139,7 +139,7 @@ func (w *shardWriter) replaceSession(cause *Error, isUncertain func(*writeBatch)
 		}
 		batch.sequence, batch.mayApply = 0, false
 	}
-	w.session, w.lastSequence = nil, 0
+	w.session, w.lastSequence = wire.SessionID{}, 0
 }
 
 // refuseOldest fails the oldest batch, which was not applied. If the refusal may concern only some of
@@ -152,14 +152,14 @@ func (w *shardWriter) refuseOldest(err *Error) {
 	}
 	var singles []*writeBatch
 	for pending, packed := range batch.iterateLive {
-		single := newWriteBatch(batch.ordinal)
+		single := w.cluster.client.batches.take(batch.ordinal, getMonotonicTime())
 		single.data, single.isClosed = append(single.data, packed...), true
 		w.chargeBytes(single.record(pending))
 		singles = append(singles, single)
 	}
 	w.queue = slices.Replace(w.queue, 0, 1, singles...)
 	w.chargeBytes(-batch.chargedBytes)
-	batch.recycle()
+	w.cluster.client.batches.recycle(batch)
 }
 
 func (w *shardWriter) newUnknownOutcomeError(lastError *Error) *Error {
@@ -183,7 +183,9 @@ func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error
 		return
 	}
 	pending.isAbandoned, w.hasAbandoned = true, true
-	w.isUnsettled = w.isUnsettled || batch.sequence != 0
+	if batch.sequence != 0 {
+		w.isUnsettled, w.sibling.isSiblingUnsettled = true, true
+	}
 	batch.liveCount--
 	w.liveCount--
 	if pending.waiter != nil {
@@ -191,7 +193,7 @@ func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error
 		return
 	}
 	w.asynchronousCount--
-	w.cluster.client.completions.push(completion{done: pending.done, result: batchResult{shard: w.shard}, err: err})
+	w.cluster.client.completions.push(completion{done: pending.done, shard: w.shard, err: err})
 }
 
 func (w *shardWriter) abandonBatch(batch *writeBatch, err error) {
@@ -213,7 +215,7 @@ func (w *shardWriter) discardAbandoned() {
 			batch.convertToFence()
 			return false
 		}
-		batch.recycle()
+		w.cluster.client.batches.recycle(batch)
 		return true
 	})
 }

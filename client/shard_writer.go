@@ -1,13 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"time"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -30,10 +29,14 @@ type shardWriter struct {
 	// sibling is the shard's other session: one is for synchronous write-backs, and one for the rest.
 	sibling *shardWriter
 
-	mutex       *sync.Mutex // Guards the fields below, and those of sibling.
-	queue       []*writeBatch
-	nextOrdinal uint64
-	barriers    []flushBarrier
+	// mutex guards the fields below, and those of sibling. It is the ownMutex of the main session.
+	mutex    *sync.Mutex
+	ownMutex sync.Mutex
+	queue    []*writeBatch
+	// firstBatches backs queue while it is short, which saves a cache miss.
+	firstBatches [3]*writeBatch
+	nextOrdinal  uint64
+	barriers     []flushBarrier
 	// liveCount counts the transactions in queue whose callers wait; asynchronousCount is a subset.
 	liveCount, asynchronousCount int
 	chargedBytes                 int
@@ -41,10 +44,12 @@ type shardWriter struct {
 	hasAbandoned bool
 	// isUnsettled is true while a write whose caller got outcome_unknown may still be applied.
 	isUnsettled bool
-	closedError *Error
+	// isSiblingUnsettled mirrors that of sibling, which is not in the cache.
+	isSiblingUnsettled bool
+	closedError        *Error
 
-	// session is nil until the next batch is sent.
-	session           []byte
+	// session is zero until the next batch is sent.
+	session           wire.SessionID
 	sessionKnownIndex uint64
 	lastSequence      uint64
 	// knownIndex is the highest log index that the shard has reported.
@@ -76,14 +81,14 @@ func (w *shardWriter) hasAsynchronousWrites() bool {
 }
 
 // add queues a valid transaction. It returns false and no error while the buffer is full.
-func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction, isFromCallback bool) (bool, error) {
+func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction, now time.Duration, isFromCallback bool) (bool, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	err := w.checkOpen()
 	if err != nil || !w.hasBufferRoom(operations, pending.waiter == nil && !isFromCallback) {
 		return false, err
 	}
-	w.enqueue(operations, option, pending)
+	w.enqueue(operations, option, pending, now)
 	return true, nil
 }
 
@@ -99,15 +104,16 @@ func (w *shardWriter) checkOpen() error {
 }
 
 // enqueue appends a valid transaction to the queue of an open writer.
-func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pending transaction) {
+func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pending transaction, now time.Duration) {
 	var batch *writeBatch
 	if len(w.queue) > 0 {
 		batch = w.queue[len(w.queue)-1]
 	}
 	if batch == nil || batch.isClosed {
-		batch = newWriteBatch(w.nextOrdinal)
+		batch = w.cluster.client.batches.take(w.nextOrdinal, now)
 		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
 	}
+	batch.reserve(sumOperationBytes(operations))
 	if option.idempotencyKey == "" {
 		batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
 	} else {
@@ -124,7 +130,7 @@ func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pendi
 		w.cluster.armMonitor()
 	}
 	w.schedule()
-	if w.sibling.isUnsettled {
+	if w.isSiblingUnsettled {
 		w.sibling.schedule()
 	}
 }
@@ -149,7 +155,7 @@ func (w *shardWriter) getNextBatch() *writeBatch {
 		return nil
 	}
 	batch := w.queue[w.inFlightCount]
-	if batch.sequence == 0 && (w.sibling.isUnsettled || w.lastSequence-w.getAcknowledgedSequence() >= sendWindow) {
+	if batch.sequence == 0 && (w.isSiblingUnsettled || w.lastSequence-w.getAcknowledgedSequence() >= sendWindow) {
 		return nil
 	}
 	return batch
@@ -157,7 +163,11 @@ func (w *shardWriter) getNextBatch() *writeBatch {
 
 // schedule asks a stream to call appendWrites if there is a batch to send.
 func (w *shardWriter) schedule() {
-	if w.isScheduled || w.getNextBatch() == nil {
+	if w.isScheduled {
+		return
+	}
+	batch := w.getNextBatch()
+	if batch == nil {
 		return
 	}
 	var err *Error
@@ -165,7 +175,7 @@ func (w *shardWriter) schedule() {
 		w.stream, err = w.cluster.selectExchange(w.shard, w.leaderID, w.cluster.getIndexAfter(w.shard, w.nodeID), writeLane)
 	}
 	if err == nil {
-		w.nodeID, err = w.stream.node.id, w.stream.enqueue(w, nil)
+		w.nodeID, err = w.stream.node.id, w.stream.enqueue(&queuedWriter{w, batch, batch.data[:min(len(batch.data), maxPrefetchedBytes)]}, nil)
 	}
 	if err == errIdleStream {
 		// No attempt was in flight, and the leader is still the best guess.
@@ -180,85 +190,73 @@ func (w *shardWriter) schedule() {
 	}
 }
 
-// appendWrites appends the batches that may be sent to stream's next message, after refusing the writes
-// whose deadline is before earliestDeadline.
-func (w *shardWriter) appendWrites(buffer []byte, stream *exchange, request *rootdiffv1.ShardWrite, now, earliestDeadline time.Duration) []byte {
+// appendWrites appends the batches that may be sent to message, after refusing the writes that are too late for it.
+func (w *shardWriter) appendWrites(message *writeMessage) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.stream != stream || !w.isScheduled {
-		return buffer
+	if w.stream != message.stream || !w.isScheduled {
+		return
 	}
 	w.isScheduled = false
-	w.refuseLateWrites(now, earliestDeadline)
-	for batch := w.getNextBatch(); batch != nil && len(buffer) < messageBytes; batch = w.getNextBatch() {
-		id := w.cluster.lastRequestID.Add(1)
-		attempt := pendingRequest{writer: w, batch: batch, byteCount: len(batch.data), sentAt: now, timeout: batch.earliestDeadline - batch.createdAt}
-		if err := stream.register(id, attempt); err != nil {
-			w.startDrain(err)
-			break
-		}
+	w.refuseLateWrites(message.sentAt, message.earliestDeadline)
+	for batch := w.getNextBatch(); batch != nil && len(message.packed) < messageBytes; batch = w.getNextBatch() {
 		if batch.sequence == 0 {
-			w.assignSequence(batch)
+			w.assignSequence(batch, message.wallTime)
 		} else if batch.isFence {
 			w.prepareFence(batch)
 		}
-		batch.attemptID, batch.sentAt, batch.err = id, now, nil
 		w.inFlightCount++
-		request.Id, request.Shard, request.Session, request.KnownIndex = id, w.shard, w.session, w.sessionKnownIndex
-		request.Sequence, request.AcknowledgedSequence = batch.sequence, w.getAcknowledgedSequence()
-		request.Transactions, request.MayBeApplied = batch.data, batch.mayApply
-		buffer = rpc.AppendField(buffer, writesField, request)
+		message.addBatch(w, batch)
 	}
 	w.dispatchBatches()
-	return buffer
 }
 
-// handleResult ends the attempt that result answers.
-func (w *shardWriter) handleResult(result *rootdiffv1.ShardWriteResult) {
+// handleAnswer ends the attempt on stream that answer names. The caller must then start the client's completions.
+func (w *shardWriter) handleAnswer(stream *exchange, answer *wire.WriteAnswer) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	index := slices.IndexFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID == result.Id })
-	if index < 0 {
+	index := slices.IndexFunc(w.queue, func(batch *writeBatch) bool { return batch.attemptID == answer.ID })
+	if index < 0 || w.stream != stream {
 		return
 	}
 	switch batch := w.queue[index]; {
-	case result.Error != nil:
-		w.failAttempt(batch, apierror.FromProto(result.Error), result.Error.MayApply || Code(result.Error.Code) == apierror.OutcomeUnknown)
-	case batch.liveCount > 0 && len(result.Outcomes) != len(batch.transactions):
-		w.failAttempt(batch, apierror.New(apierror.Internal, "shard %d: expected %d outcomes, actual %d", w.shard, len(batch.transactions), len(result.Outcomes)), true)
+	case answer.Error != nil:
+		w.failAttempt(batch, apierror.FromProto(answer.Error), answer.Error.MayApply || Code(answer.Error.Code) == apierror.OutcomeUnknown)
+	case batch.liveCount > 0 && len(answer.Outcomes) != len(batch.transactions):
+		w.failAttempt(batch, apierror.New(apierror.Internal, "shard %d: expected %d outcomes, actual %d", w.shard, len(batch.transactions), len(answer.Outcomes)), true)
 	default:
-		w.completeBatch(index, result)
+		w.completeBatch(index, &answer.CommandResult)
 	}
 	w.dispatchBatches()
 }
 
-func (w *shardWriter) completeBatch(index int, response *rootdiffv1.ShardWriteResult) {
-	batch := w.queue[index]
+func (w *shardWriter) completeBatch(index int, result *wire.CommandResult) {
+	batch, client := w.queue[index], w.cluster.client
 	w.queue = slices.Delete(w.queue, index, index+1)
 	w.inFlightCount--
-	w.knownIndex, w.leaderID = max(w.knownIndex, response.Generation), w.nodeID
+	w.knownIndex, w.leaderID = max(w.knownIndex, result.Position.Generation), w.nodeID
 	if !w.isDraining {
 		w.failureCount, w.lastError = 0, nil
 	}
-	result := batchResult{shard: w.shard, position: Position{Epoch: response.Epoch, Generation: response.Generation},
-		outcomes: response.Outcomes, ownPositions: response.OwnPositions}
-	asynchronousCount := batch.liveCount
-	for pending, outcome := range result.iterateOutcomes(batch) {
-		if pending.waiter != nil {
-			pending.waiter.complete(outcome.interpret())
+	item, asynchronousCount := completion{batch: batch, shard: w.shard, position: result.Position}, batch.liveCount
+	if len(result.OwnPositions) > 0 {
+		item.ownPositions = bytes.Clone(result.OwnPositions)
+	}
+	for pending, outcome := range item.iterateResults {
+		if pending.outcome = result.Outcomes[outcome.index]; pending.waiter != nil {
+			pending.waiter.complete(interpretOutcome(outcome.result, pending.outcome))
 			asynchronousCount--
 		}
 	}
 	w.liveCount, w.asynchronousCount = w.liveCount-batch.liveCount, w.asynchronousCount-asynchronousCount
 	if asynchronousCount == 0 {
 		w.chargeBytes(-batch.chargedBytes)
-		batch.recycle()
+		client.batches.recycle(batch)
 		return
 	}
-	client := w.cluster.client
 	client.completions.queuedBytes.Add(int64(batch.chargedBytes))
 	w.chargeBytes(-batch.chargedBytes)
-	client.completions.push(completion{batch: batch, result: result})
+	client.completions.add(item)
 }
 
 // dispatchBatches restores the invariants after an event, and continues sending.
@@ -270,7 +268,7 @@ func (w *shardWriter) dispatchBatches() {
 		w.discardAbandoned()
 	}
 	if w.isUnsettled && !slices.ContainsFunc(w.queue, (*writeBatch).isUnsettled) {
-		w.isUnsettled = false
+		w.isUnsettled, w.sibling.isSiblingUnsettled = false, false
 		w.sibling.schedule()
 	}
 	if len(w.barriers) > 0 {

@@ -34,13 +34,13 @@ type uploadProgress struct {
 
 // presumeUpload gives a large batch time for an upload that the socket does not show: outside Linux, or in a proxy's buffer. The latter
 // is assumed once an attempt got no response. Each further such attempt doubles the time, so that a write fits any link in the end.
-func (p *uploadProgress) presumeUpload(batch *writeBatch, now time.Duration) {
-	attemptCount := batch.unansweredCount
+func (p *uploadProgress) presumeUpload(byteCount, unansweredCount int, now time.Duration) {
+	attemptCount := unansweredCount
 	if p.acknowledgedBytes == 0 {
 		attemptCount++
 	}
-	if attemptCount > 0 && len(batch.data) >= minBacklogBytes {
-		uploadTime := time.Duration(len(batch.data)) * time.Second / presumedUploadBytesPerSecond
+	if attemptCount > 0 && byteCount >= minBacklogBytes {
+		uploadTime := time.Duration(byteCount) * time.Second / presumedUploadBytesPerSecond
 		p.presumedEndAt, p.presumedEndBytes = max(p.presumedEndAt, now+uploadTime<<min(attemptCount-1, 8)), p.sentBytes
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -62,7 +63,7 @@ func (c *Client) BatchAsync(ctx context.Context, operations []Operation, done fu
 }
 
 func (c *Client) writeAsync(ctx context.Context, operations []Operation, option *WriteOption, done func(WriteResult, error)) error {
-	_, err := c.submit(ctx, operations, option, transaction{done: done, deadline: c.getWriteDeadline(ctx)})
+	_, err := c.submit(ctx, operations, option, transaction{done: done})
 	return err
 }
 
@@ -135,7 +136,7 @@ func (w *writeWaiter) complete(result WriteResult, err error) {
 func (c *Client) write(ctx context.Context, operations []Operation, option *WriteOption) (WriteResult, error) {
 	waiter := waiterPool.Get().(*writeWaiter)
 	defer waiterPool.Put(waiter)
-	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter, deadline: c.getWriteDeadline(ctx)})
+	writer, err := c.submit(ctx, operations, option, transaction{waiter: waiter})
 	if err != nil {
 		return WriteResult{}, err
 	}
@@ -150,12 +151,11 @@ func (c *Client) write(ctx context.Context, operations []Operation, option *Writ
 
 // getWriteDeadline returns a time of getMonotonicTime. It goes through the remaining duration, because a
 // deadline without a monotonic reading cannot be compared with processStart after the wall clock has changed.
-func (c *Client) getWriteDeadline(ctx context.Context) time.Duration {
+func (c *Client) getWriteDeadline(ctx context.Context, now time.Duration) time.Duration {
 	timeout := c.config.Timeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
 	}
-	now := getMonotonicTime()
 	return now + min(timeout, math.MaxInt64-now)
 }
 
@@ -167,6 +167,9 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err := wire.CheckSize("idempotency key size in bytes", len(option.idempotencyKey), wire.MaxIdempotencyKeyBytes); err != nil {
 		return nil, err
 	}
+	// A timeout includes the first contact with the cluster.
+	now := getMonotonicTime()
+	pending.deadline = c.getWriteDeadline(ctx, now)
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -176,6 +179,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		return nil, err
 	}
 	writer := cluster.getWriter(shard, false)
+	prefetch.Write(writer)
 	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
 	// use a second session unless they have to stay behind an asynchronous write.
 	if option.depth > 0 && pending.waiter != nil && !writer.hasAsynchronousWrites() {
@@ -183,7 +187,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	}
 	isFromCallback := false
 	for attempt := 1; ; attempt++ {
-		if isAccepted, err := writer.add(operations, option, pending, isFromCallback); isAccepted || err != nil {
+		if isAccepted, err := writer.add(operations, option, pending, now, isFromCallback); isAccepted || err != nil {
 			return writer, err
 		}
 		if attempt == 1 && isRunningCallback() {
@@ -193,6 +197,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		cause := context.DeadlineExceeded
 		if getMonotonicTime() < pending.deadline {
 			if wait.Sleep(ctx, wait.GetBackoff(attempt, time.Millisecond, 20*time.Millisecond)) {
+				now = getMonotonicTime()
 				continue
 			}
 			cause = ctx.Err()
@@ -201,34 +206,45 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	}
 }
 
-// writerPair holds the two sessions of a shard.
-type writerPair struct {
-	mutex           sync.Mutex
-	main, writeBack shardWriter
+const writerPageShardCount = 16
+
+// writerPage holds the two sessions of each of some consecutive shards.
+type writerPage struct {
+	main, writeBack [writerPageShardCount]shardWriter
 }
 
 func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
 	if c.writers.Load() == nil {
-		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[writerPair], c.shardCount)))
+		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[writerPage], (c.shardCount-1)/writerPageShardCount+1)))
 	}
-	slot := &(*c.writers.Load())[shard]
+	slot, index := &(*c.writers.Load())[shard/writerPageShardCount], shard%writerPageShardCount
 	if slot.Load() == nil {
-		pair := new(writerPair)
-		pair.main = shardWriter{cluster: c, shard: shard, mutex: &pair.mutex, sibling: &pair.writeBack}
-		pair.writeBack = shardWriter{cluster: c, shard: shard, mutex: &pair.mutex, sibling: &pair.main}
-		slot.CompareAndSwap(nil, pair)
+		slot.CompareAndSwap(nil, c.newWriterPage(shard-index))
 	}
 	if isForWriteBacks {
-		return &slot.Load().writeBack
+		return &slot.Load().writeBack[index]
 	}
-	return &slot.Load().main
+	return &slot.Load().main[index]
+}
+
+func (c *cluster) newWriterPage(firstShard uint32) *writerPage {
+	page := new(writerPage)
+	for index := range uint32(writerPageShardCount) {
+		main, writeBack := &page.main[index], &page.writeBack[index]
+		*main = shardWriter{cluster: c, shard: firstShard + index, mutex: &main.ownMutex, sibling: writeBack, queue: main.firstBatches[:0]}
+		*writeBack = shardWriter{cluster: c, shard: firstShard + index, mutex: &main.ownMutex, sibling: main}
+	}
+	return page
 }
 
 func (c *cluster) iterateWriters(yield func(*shardWriter) bool) {
 	if writers := c.writers.Load(); writers != nil {
-		for index := range *writers {
-			if pair := (*writers)[index].Load(); pair != nil && (!yield(&pair.main) || !yield(&pair.writeBack)) {
-				return
+		for pageIndex := range *writers {
+			page := (*writers)[pageIndex].Load()
+			for index := 0; page != nil && index < writerPageShardCount; index++ {
+				if !yield(&page.main[index]) || !yield(&page.writeBack[index]) {
+					return
+				}
 			}
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -12,6 +15,11 @@ const (
 	batchBytes = 256 << 10
 	// transactionOverheadBytes is charged per transaction on top of its packed size.
 	transactionOverheadBytes = 32
+	// maxPrefetchedBytes covers a typical transaction.
+	maxPrefetchedBytes = 448
+	// A batchPool keeps up to maxFreeBatchCount batches whose buffers have up to maxSmallBatchBytes.
+	maxFreeBatchCount  = 4096
+	maxSmallBatchBytes = 2 << 10
 )
 
 // transaction is the caller's side of one write. It is synchronous if waiter is set.
@@ -23,16 +31,22 @@ type transaction struct {
 	endOffset uint32
 	// isAbandoned is true once the caller has been given an error.
 	isAbandoned bool
+	// outcome is set when the batch is applied.
+	outcome wire.Outcome
 }
 
-// writeBatch is the content of one ShardWrite. Its shard writer's mutex guards it.
+// writeBatch is the content of one wire.Command. Its shard writer's mutex guards it.
 type writeBatch struct {
 	data         []byte
 	transactions []transaction
+	// firstTransactions backs transactions while it is short, which saves a cache miss.
+	firstTransactions [2]transaction
 	// isClosed is true once no transaction may be added.
 	isClosed bool
 	// isFence is true once every transaction was abandoned while the batch had a sequence; see fence.go.
 	isFence bool
+	// mayApply is true if an attempt ended without a certain refusal.
+	mayApply bool
 	// ordinal orders a writer's batches for Flush.
 	ordinal   uint64
 	createdAt time.Duration
@@ -51,26 +65,78 @@ type writeBatch struct {
 	uploadEndBytes uint64
 	// unansweredCount counts the attempts that ended without a response.
 	unansweredCount int
-	// mayApply is true if an attempt ended without a certain refusal.
-	mayApply bool
 	// err is the failure of the last attempt.
 	err *Error
+	// lender, unless nil, owns the buffers of the batch, and holds its own data buffer meanwhile.
+	lender *largeBuffers
 }
 
-var batchPool = sync.Pool{New: func() any { return new(writeBatch) }}
+// batchPool recycles the batches of a client. Unlike a sync.Pool, it knows which batches come next and prefetches them,
+// and does not search the other processors for the batches that a callback has released.
+type batchPool struct {
+	mutex sync.Mutex
+	small []*writeBatch
+}
 
-func newWriteBatch(ordinal uint64) *writeBatch {
-	batch := batchPool.Get().(*writeBatch)
-	batch.ordinal, batch.createdAt, batch.earliestDeadline = ordinal, getMonotonicTime(), math.MaxInt64
+// largeBuffers are lent to a batch that outgrows maxSmallBatchBytes.
+type largeBuffers struct {
+	data         []byte
+	transactions []transaction
+}
+
+var largeBufferPool = sync.Pool{New: func() any { return new(largeBuffers) }}
+
+// take returns an empty batch.
+func (p *batchPool) take(ordinal uint64, now time.Duration) (batch *writeBatch) {
+	p.mutex.Lock()
+	if last := len(p.small) - 1; last >= 0 {
+		batch, p.small[last], p.small = p.small[last], nil, p.small[:last]
+		if last >= 2 {
+			prefetch.Append(&p.small[last-1].data, maxPrefetchedBytes)
+			prefetch.Write(p.small[last-2])
+		}
+	}
+	p.mutex.Unlock()
+	if batch == nil {
+		batch = new(writeBatch)
+		batch.transactions = batch.firstTransactions[:0]
+	}
+	batch.ordinal, batch.createdAt, batch.earliestDeadline = ordinal, now, math.MaxInt64
 	return batch
 }
 
-func (b *writeBatch) recycle() {
-	clear(b.transactions)
-	*b = writeBatch{data: b.data[:0], transactions: b.transactions[:0]}
-	if cap(b.data) <= 2*batchBytes {
-		batchPool.Put(b)
+// reserve precedes the addition of about byteCount bytes.
+func (b *writeBatch) reserve(byteCount int) {
+	if size := len(b.data) + byteCount; size <= cap(b.data) || size <= maxSmallBatchBytes || b.lender != nil {
+		return
 	}
+	lender := largeBufferPool.Get().(*largeBuffers)
+	b.lender, b.data, lender.data = lender, append(lender.data, b.data...), b.data
+	b.transactions = append(lender.transactions, b.transactions...)
+}
+
+func (p *batchPool) recycle(batch *writeBatch) {
+	data := batch.data
+	if lender := batch.lender; lender != nil {
+		clear(batch.transactions)
+		data, lender.data, lender.transactions = lender.data, data[:0], batch.transactions[:0]
+		if cap(lender.data) <= 2*batchBytes {
+			largeBufferPool.Put(lender)
+		}
+	}
+	*batch = writeBatch{data: data[:0], transactions: batch.firstTransactions[:0]}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.small) < maxFreeBatchCount {
+		p.small = append(p.small, batch)
+	}
+}
+
+// releaseMemory is for a client that has become idle.
+func (p *batchPool) releaseMemory() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.small = nil
 }
 
 // record adds pending, whose packed form was just appended to b.data, and returns the bytes to charge.

@@ -28,11 +28,14 @@ func (w *shardWriter) hasBufferRoom(operations []Operation, waitsForCallbacks bo
 	case totalBytes < maxBufferedBytes, w.chargedBytes == 0 && w.failureCount == 0 && totalBytes < maxBufferedBytes+reserveBytes:
 		return true
 	}
-	shardBytes := w.chargedBytes
+	return w.chargedBytes+sumOperationBytes(operations) <= reserveBytes/int(w.cluster.shardCount)
+}
+
+func sumOperationBytes(operations []Operation) (byteCount int) {
 	for index := range operations {
-		shardBytes += len(operations[index].Key) + len(operations[index].Value)
+		byteCount += len(operations[index].Key) + len(operations[index].Value)
 	}
-	return shardBytes <= reserveBytes/int(w.cluster.shardCount)
+	return byteCount
 }
 
 // isRunningCallback reports whether the calling goroutine is inside a write's callback. Such a write must not wait

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -27,8 +26,8 @@ import (
 )
 
 type (
-	shardWrite  = rootdiffv1.ShardWrite
-	writeAnswer = rootdiffv1.ShardWriteResult
+	shardWrite  = wire.ShardWrite
+	writeAnswer = wire.WriteAnswer
 )
 
 var testKey = []byte("key")
@@ -363,7 +362,7 @@ func TestFullBufferBlocksAndLargeWritesAreSplit(t *testing.T) {
 	require.ErrorIs(t, err, ErrOverloaded)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
-		return &writeAnswer{Outcomes: []byte{wire.OutcomeChanged}}
+		return &writeAnswer{CommandResult: wire.CommandResult{Outcomes: []byte{wire.OutcomeChanged}}}
 	})
 	require.NoError(t, client.PutAsync(t.Context(), testKey, value, nil))
 	require.NoError(t, client.Flush(t.Context()))

@@ -80,15 +80,20 @@ func (w *writeWindow) getAnsweredBytes(now time.Duration) float64 {
 	return w.answeredBytes * math.Exp(float64(w.answeredAt-now)/float64(w.getTargetLatency()))
 }
 
-// admitSend reports whether another write may be sent.
-func (w *writeWindow) admitSend(now time.Duration) bool {
-	excessBytes := -minWriteWindowBytes
+// getRoomBytes returns how many more bytes may be in flight. It is negative if the window is overfull.
+func (w *writeWindow) getRoomBytes(now time.Duration) int {
+	roomBytes := minWriteWindowBytes + int(w.getAnsweredBytes(now))
 	for _, slot := range w.inFlight {
 		if slot.period >= now/writeAgePeriod-1 {
-			excessBytes += slot.byteCount
+			roomBytes -= slot.byteCount
 		}
 	}
-	if excessBytes < 0 || float64(excessBytes) < w.getAnsweredBytes(now) {
+	return roomBytes
+}
+
+// admitSend reports whether another write may be sent.
+func (w *writeWindow) admitSend(now time.Duration) bool {
+	if w.getRoomBytes(now) > 0 {
 		return true
 	}
 	w.congestedUntil = now + targetWriteDelay

@@ -86,8 +86,7 @@ func TestCongestionRefusesAWriteAfterAThirdOfItsTimeoutAndBeforeItsAnswerWouldBe
 	for timeout, expectedWait := range map[time.Duration]time.Duration{
 		90 * time.Millisecond: 30 * time.Millisecond, 900 * time.Millisecond: 300 * time.Millisecond, 5 * time.Second: 4350 * time.Millisecond,
 	} {
-		window, batch, waiter := writeWindow{congestedUntil: time.Hour}, newWriteBatch(0), &writeWaiter{ready: make(chan struct{}, 1)}
-		batch.createdAt = 0
+		window, batch, waiter := writeWindow{congestedUntil: time.Hour}, new(batchPool).take(0, 0), &writeWaiter{ready: make(chan struct{}, 1)}
 		batch.record(transaction{waiter: waiter, deadline: timeout})
 		writer := &shardWriter{cluster: &cluster{client: &Client{}}, queue: []*writeBatch{batch}}
 		writer.refuseLateWrites(expectedWait-1, window.getEarliestDeadline(expectedWait-1))

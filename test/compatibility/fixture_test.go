@@ -7,9 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
@@ -84,19 +82,11 @@ func sendIdempotentWrite(t *testing.T, c *scenarios.Cluster) client.WriteResult 
 func sendSessionWrite(t *testing.T, c *scenarios.Cluster) (position wire.Position) {
 	shard, err := c.Client.Locate(t.Context(), []byte(sessionKey))
 	require.NoError(t, err)
-	write := &rootdiffv1.ShardWrite{Id: 1, Shard: shard, Session: []byte("fixture session."), Sequence: 1,
-		Transactions: wire.AppendTransaction(nil, 0, []wire.Operation{{Kind: wire.OperationPut, Key: []byte(sessionKey), Value: []byte(onceValue)}})}
-	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
-		responses, err := c.CallReplica(c.FindNodeIndex(c.ListRoots()[shard].Leader), &rootdiffv1.Requests{Writes: []*rootdiffv1.ShardWrite{write}})
-		if err != nil {
-			return err
-		}
-		result := responses.Writes[0]
-		if result.Error != nil {
-			return apierror.FromProto(result.Error)
-		}
-		position = wire.Position{Epoch: result.Epoch, Generation: result.Generation}
-		return nil
+	write := &wire.ShardWrite{ID: 1, Shard: shard, Command: wire.Command{Session: wire.SessionID([]byte("fixture session.")), Sequence: 1,
+		Transactions: wire.AppendTransaction(nil, 0, []wire.Operation{{Kind: wire.OperationPut, Key: []byte(sessionKey), Value: []byte(onceValue)}})}}
+	scenarios.WaitUntil(t, scenarios.Timeout, func() (err error) {
+		position, err = c.SendShardWrite(c.FindNodeIndex(c.ListRoots()[shard].Leader), write)
+		return err
 	})
 	return position
 }

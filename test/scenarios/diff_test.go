@@ -346,11 +346,10 @@ func TestScenarioOversizedMessage(t *testing.T) {
 	// The node refuses what a client did not check.
 	for _, operations := range [][]wire.Operation{batch, {{Kind: wire.OperationPut, Key: []byte("oversized"), Value: oversized}}} {
 		leader, _ := c.FindRoles(0)
-		responses, err := c.CallReplica(leader, &rootdiffv1.Requests{Writes: []*rootdiffv1.ShardWrite{{
-			Session: NewValue(16), Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations),
-		}}})
-		require.NoError(t, err)
-		assert.EqualValues(t, apierror.TooLarge, responses.Writes[0].Error.GetCode())
+		_, err := c.SendShardWrite(leader, &wire.ShardWrite{Command: wire.Command{
+			Session: wire.SessionID(NewValue(16)), Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations),
+		}})
+		assert.ErrorIs(t, err, apierror.TooLarge)
 	}
 	c.VerifyReplicas()
 }

@@ -38,6 +38,21 @@ func (c *Cluster) CallReplica(index int, requests *rootdiffv1.Requests) (*rootdi
 	}
 }
 
+// SendShardWrite sends write to one node without checking it. It returns the refusal, if any, as an error.
+func (c *Cluster) SendShardWrite(index int, write *wire.ShardWrite) (wire.Position, error) {
+	responses, err := c.CallReplica(index, &rootdiffv1.Requests{Writes: wire.AppendShardWrite(nil, write)})
+	if err != nil {
+		return wire.Position{}, err
+	}
+	answers, err := wire.DecodeWriteAnswers(nil, responses.Writes)
+	if err != nil {
+		return wire.Position{}, err
+	} else if answers[0].Error != nil {
+		return wire.Position{}, apierror.FromProto(answers[0].Error)
+	}
+	return answers[0].Position, nil
+}
+
 // ReadReplicaRoot asks one replica for its current root.
 func (c *Cluster) ReadReplicaRoot(index int, shard uint32) (wire.Root, error) {
 	responses, err := c.CallReplica(index, &rootdiffv1.Requests{Roots: []*rootdiffv1.RootRead{{Id: 1, Shard: shard}}})

@@ -140,7 +140,7 @@ type grpcCase struct {
 }
 
 func newShardWrite(operations ...wire.Operation) *v1.Requests {
-	return &v1.Requests{Writes: []*v1.ShardWrite{{Id: 1, Session: make([]byte, 16), Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations)}}}
+	return &v1.Requests{Writes: wire.AppendShardWrite(nil, &wire.ShardWrite{ID: 1, Command: wire.Command{Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations)}})}
 }
 
 // newPushRequest names an unknown root, so a node that accepts the request answers with the end of the subscription.
@@ -280,7 +280,15 @@ func (f *rightsFixture) callGRPC(t *testing.T, connection *grpc.ClientConn, meth
 		if !isExchange {
 			break
 		}
-		if failures := slices.Concat(listErrors(responses.Writes), listErrors(responses.Reads), listErrors(responses.Roots), listErrors(responses.Pages)); len(failures) > 0 {
+		answers, err := wire.DecodeWriteAnswers(nil, responses.Writes)
+		if err != nil {
+			return err
+		} else if len(answers) > 0 && answers[0].Error != nil {
+			return apierror.FromProto(answers[0].Error)
+		} else if len(answers) > 0 {
+			return nil
+		}
+		if failures := slices.Concat(listErrors(responses.Reads), listErrors(responses.Roots), listErrors(responses.Pages)); len(failures) > 0 {
 			return failures[0]
 		}
 	}

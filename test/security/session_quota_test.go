@@ -39,14 +39,16 @@ func TestOneTokenCannotTakeAllSessionsOfAShard(t *testing.T) {
 		requests := &v1.Requests{}
 		for id := firstID; id < firstID+writesPerMessage; id++ {
 			session := binary.BigEndian.AppendUint64(make([]byte, 8), id)
-			requests.Writes = append(requests.Writes, &v1.ShardWrite{Id: id, Session: session, Sequence: 1, Transactions: transaction})
+			requests.Writes = wire.AppendShardWrite(requests.Writes, &wire.ShardWrite{ID: id, Command: wire.Command{Session: wire.SessionID(session), Sequence: 1, Transactions: transaction}})
 		}
 		require.NoError(t, stream.Send(requests))
 		for answerCount := 0; answerCount < writesPerMessage; {
 			responses, err := stream.Recv()
 			require.NoError(t, err)
-			answerCount += len(responses.Writes)
-			for _, result := range responses.Writes {
+			answers, err := wire.DecodeWriteAnswers(nil, responses.Writes)
+			require.NoError(t, err)
+			answerCount += len(answers)
+			for _, result := range answers {
 				isRefused = isRefused || strings.Contains(result.Error.GetMessage(), "reuse clients")
 				if result.Error == nil {
 					openedCount++

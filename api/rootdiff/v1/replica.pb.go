@@ -319,11 +319,12 @@ func (x *ShardPlacement) GetLeavingNodeIds() []uint32 {
 }
 
 type Requests struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Writes []*ShardWrite          `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	Reads  []*KeyRead             `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	Roots  []*RootRead            `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
-	Pages  []*PageRead            `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed writes; see wire.ShardWrite.
+	Writes []byte      `protobuf:"bytes,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	Reads  []*KeyRead  `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Roots  []*RootRead `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Pages  []*PageRead `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
 	// The time of sending, in microseconds of any clock of the client's. Unless it is 0, a node that
 	// proposes writes in rounds answers with a send slot.
 	SentAtUs      uint64 `protobuf:"varint,15,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
@@ -361,7 +362,7 @@ func (*Requests) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Requests) GetWrites() []*ShardWrite {
+func (x *Requests) GetWrites() []byte {
 	if x != nil {
 		return x.Writes
 	}
@@ -397,11 +398,12 @@ func (x *Requests) GetSentAtUs() uint64 {
 }
 
 type Responses struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Writes []*ShardWriteResult    `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	Reads  []*KeyReadResult       `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
-	Roots  []*RootReadResult      `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
-	Pages  []*PageReadResult      `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed answers; see wire.WriteAnswer.
+	Writes []byte            `protobuf:"bytes,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	Reads  []*KeyReadResult  `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
+	Roots  []*RootReadResult `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
+	Pages  []*PageReadResult `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
 	// Set with writes while the node proposes in rounds of batch_window_us. Writes that are sent at
 	// send_slot_us of the client's clock, or a whole number of windows later, arrive just before a round.
 	// One such message per window costs much less than one per write, and adds little latency.
@@ -441,7 +443,7 @@ func (*Responses) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Responses) GetWrites() []*ShardWriteResult {
+func (x *Responses) GetWrites() []byte {
 	if x != nil {
 		return x.Writes
 	}
@@ -623,204 +625,6 @@ func (x *Root) GetHash() []byte {
 	return nil
 }
 
-// ShardWrite is a list of independent transactions that is applied, in order, at most once.
-type ShardWrite struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// 16 random bytes.
-	Session []byte `protobuf:"bytes,3,opt,name=session,proto3" json:"session,omitempty"`
-	// Starts at 1. A gap is refused with sequence_gap; a repeat returns the first result.
-	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The results up to this sequence number were received and may be forgotten.
-	AcknowledgedSequence uint64 `protobuf:"varint,5,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	// A log index of the shard (any generation will do, or 0) that the client learnt before it first
-	// used the session, and the same in all of the session's writes. It lets the shard tell a new
-	// session from an expired one. session_expired is final for a session.
-	KnownIndex uint64 `protobuf:"varint,6,opt,name=known_index,json=knownIndex,proto3" json:"known_index,omitempty"`
-	// Packed transactions. Each may have an idempotency key.
-	Transactions []byte `protobuf:"bytes,7,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	// True if an earlier attempt may have been applied. Such a write is admitted into the disk reserve,
-	// because disk_full would leave its outcome unknown.
-	MayBeApplied  bool `protobuf:"varint,9,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardWrite) Reset() {
-	*x = ShardWrite{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardWrite) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardWrite) ProtoMessage() {}
-
-func (x *ShardWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardWrite.ProtoReflect.Descriptor instead.
-func (*ShardWrite) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *ShardWrite) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ShardWrite) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ShardWrite) GetSession() []byte {
-	if x != nil {
-		return x.Session
-	}
-	return nil
-}
-
-func (x *ShardWrite) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *ShardWrite) GetAcknowledgedSequence() uint64 {
-	if x != nil {
-		return x.AcknowledgedSequence
-	}
-	return 0
-}
-
-func (x *ShardWrite) GetKnownIndex() uint64 {
-	if x != nil {
-		return x.KnownIndex
-	}
-	return 0
-}
-
-func (x *ShardWrite) GetTransactions() []byte {
-	if x != nil {
-		return x.Transactions
-	}
-	return nil
-}
-
-func (x *ShardWrite) GetMayBeApplied() bool {
-	if x != nil {
-		return x.MayBeApplied
-	}
-	return false
-}
-
-type ShardWriteResult struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Error *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The shard's position after the write.
-	Epoch      uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	// One outcome byte per transaction.
-	Outcomes []byte `protobuf:"bytes,5,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	// Varint triples (transaction index, epoch, generation) for the transactions with an idempotency key
-	// of their own whose position is not the write's.
-	OwnPositions  []byte `protobuf:"bytes,6,opt,name=own_positions,json=ownPositions,proto3" json:"own_positions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardWriteResult) Reset() {
-	*x = ShardWriteResult{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardWriteResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardWriteResult) ProtoMessage() {}
-
-func (x *ShardWriteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardWriteResult.ProtoReflect.Descriptor instead.
-func (*ShardWriteResult) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ShardWriteResult) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ShardWriteResult) GetError() *Error {
-	if x != nil {
-		return x.Error
-	}
-	return nil
-}
-
-func (x *ShardWriteResult) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ShardWriteResult) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *ShardWriteResult) GetOutcomes() []byte {
-	if x != nil {
-		return x.Outcomes
-	}
-	return nil
-}
-
-func (x *ShardWriteResult) GetOwnPositions() []byte {
-	if x != nil {
-		return x.OwnPositions
-	}
-	return nil
-}
-
 // KeyRead is a linearizable read on any replica.
 type KeyRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -833,7 +637,7 @@ type KeyRead struct {
 
 func (x *KeyRead) Reset() {
 	*x = KeyRead{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +649,7 @@ func (x *KeyRead) String() string {
 func (*KeyRead) ProtoMessage() {}
 
 func (x *KeyRead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +662,7 @@ func (x *KeyRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRead.ProtoReflect.Descriptor instead.
 func (*KeyRead) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *KeyRead) GetId() uint64 {
@@ -897,7 +701,7 @@ type KeyReadResult struct {
 
 func (x *KeyReadResult) Reset() {
 	*x = KeyReadResult{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +713,7 @@ func (x *KeyReadResult) String() string {
 func (*KeyReadResult) ProtoMessage() {}
 
 func (x *KeyReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +726,7 @@ func (x *KeyReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyReadResult.ProtoReflect.Descriptor instead.
 func (*KeyReadResult) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyReadResult) GetId() uint64 {
@@ -985,7 +789,7 @@ type RootRead struct {
 
 func (x *RootRead) Reset() {
 	*x = RootRead{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +801,7 @@ func (x *RootRead) String() string {
 func (*RootRead) ProtoMessage() {}
 
 func (x *RootRead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +814,7 @@ func (x *RootRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRead.ProtoReflect.Descriptor instead.
 func (*RootRead) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RootRead) GetId() uint64 {
@@ -1039,7 +843,7 @@ type RootReadResult struct {
 
 func (x *RootReadResult) Reset() {
 	*x = RootReadResult{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +855,7 @@ func (x *RootReadResult) String() string {
 func (*RootReadResult) ProtoMessage() {}
 
 func (x *RootReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +868,7 @@ func (x *RootReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootReadResult.ProtoReflect.Descriptor instead.
 func (*RootReadResult) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RootReadResult) GetId() uint64 {
@@ -1141,7 +945,7 @@ type PageRead struct {
 
 func (x *PageRead) Reset() {
 	*x = PageRead{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +957,7 @@ func (x *PageRead) String() string {
 func (*PageRead) ProtoMessage() {}
 
 func (x *PageRead) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +970,7 @@ func (x *PageRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRead.ProtoReflect.Descriptor instead.
 func (*PageRead) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PageRead) GetId() uint64 {
@@ -1350,7 +1154,7 @@ type PageReadResult struct {
 
 func (x *PageReadResult) Reset() {
 	*x = PageReadResult{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1166,7 @@ func (x *PageReadResult) String() string {
 func (*PageReadResult) ProtoMessage() {}
 
 func (x *PageReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1179,7 @@ func (x *PageReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReadResult.ProtoReflect.Descriptor instead.
 func (*PageReadResult) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PageReadResult) GetId() uint64 {
@@ -1494,7 +1298,7 @@ type WatchFramesRequest struct {
 
 func (x *WatchFramesRequest) Reset() {
 	*x = WatchFramesRequest{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1310,7 @@ func (x *WatchFramesRequest) String() string {
 func (*WatchFramesRequest) ProtoMessage() {}
 
 func (x *WatchFramesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1323,7 @@ func (x *WatchFramesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchFramesRequest.ProtoReflect.Descriptor instead.
 func (*WatchFramesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchFramesRequest) GetShards() []uint32 {
@@ -1549,7 +1353,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1365,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1378,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Frame) GetDoorbells() []byte {
@@ -1651,7 +1455,7 @@ type ConsumerReport struct {
 
 func (x *ConsumerReport) Reset() {
 	*x = ConsumerReport{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1467,7 @@ func (x *ConsumerReport) String() string {
 func (*ConsumerReport) ProtoMessage() {}
 
 func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1480,7 @@ func (x *ConsumerReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerReport.ProtoReflect.Descriptor instead.
 func (*ConsumerReport) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConsumerReport) GetName() string {
@@ -1817,7 +1621,7 @@ type ReportConsumerResponse struct {
 
 func (x *ReportConsumerResponse) Reset() {
 	*x = ReportConsumerResponse{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1633,7 @@ func (x *ReportConsumerResponse) String() string {
 func (*ReportConsumerResponse) ProtoMessage() {}
 
 func (x *ReportConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1646,7 @@ func (x *ReportConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReportConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReportConsumerResponse) GetProblem() string {
@@ -1870,7 +1674,7 @@ type ReopenSlotRequest struct {
 
 func (x *ReopenSlotRequest) Reset() {
 	*x = ReopenSlotRequest{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1686,7 @@ func (x *ReopenSlotRequest) String() string {
 func (*ReopenSlotRequest) ProtoMessage() {}
 
 func (x *ReopenSlotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1699,7 @@ func (x *ReopenSlotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenSlotRequest.ProtoReflect.Descriptor instead.
 func (*ReopenSlotRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReopenSlotRequest) GetSlotNameHash() uint64 {
@@ -1929,7 +1733,7 @@ type ReopenSlotResponse struct {
 
 func (x *ReopenSlotResponse) Reset() {
 	*x = ReopenSlotResponse{}
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1745,7 @@ func (x *ReopenSlotResponse) String() string {
 func (*ReopenSlotResponse) ProtoMessage() {}
 
 func (x *ReopenSlotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +1758,7 @@ func (x *ReopenSlotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReopenSlotResponse.ProtoReflect.Descriptor instead.
 func (*ReopenSlotResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReopenSlotResponse) GetIsOpen() bool {
@@ -1992,16 +1796,16 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\"U\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12(\n" +
-	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xdf\x01\n" +
-	"\bRequests\x12/\n" +
-	"\x06writes\x18\x01 \x03(\v2\x17.rootdiff.v1.ShardWriteR\x06writes\x12*\n" +
+	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xc6\x01\n" +
+	"\bRequests\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\fR\x06writes\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.rootdiff.v1.KeyReadR\x05reads\x12+\n" +
 	"\x05roots\x18\x03 \x03(\v2\x15.rootdiff.v1.RootReadR\x05roots\x12+\n" +
 	"\x05pages\x18\x04 \x03(\v2\x15.rootdiff.v1.PageReadR\x05pages\x12\x1c\n" +
 	"\n" +
-	"sent_at_us\x18\x0f \x01(\x04R\bsentAtUs\"\xa4\x02\n" +
-	"\tResponses\x125\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1d.rootdiff.v1.ShardWriteResultR\x06writes\x120\n" +
+	"sent_at_us\x18\x0f \x01(\x04R\bsentAtUs\"\x85\x02\n" +
+	"\tResponses\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\fR\x06writes\x120\n" +
 	"\x05reads\x18\x02 \x03(\v2\x1a.rootdiff.v1.KeyReadResultR\x05reads\x121\n" +
 	"\x05roots\x18\x03 \x03(\v2\x1b.rootdiff.v1.RootReadResultR\x05roots\x121\n" +
 	"\x05pages\x18\x04 \x03(\v2\x1b.rootdiff.v1.PageReadResultR\x05pages\x12 \n" +
@@ -2020,27 +1824,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"\x8e\x02\n" +
-	"\n" +
-	"ShardWrite\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x18\n" +
-	"\asession\x18\x03 \x01(\fR\asession\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\x123\n" +
-	"\x15acknowledged_sequence\x18\x05 \x01(\x04R\x14acknowledgedSequence\x12\x1f\n" +
-	"\vknown_index\x18\x06 \x01(\x04R\n" +
-	"knownIndex\x12\"\n" +
-	"\ftransactions\x18\a \x01(\fR\ftransactions\x12$\n" +
-	"\x0emay_be_applied\x18\t \x01(\bR\fmayBeAppliedJ\x04\b\b\x10\t\"\xc3\x01\n" +
-	"\x10ShardWriteResult\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\x12\x1a\n" +
-	"\boutcomes\x18\x05 \x01(\fR\boutcomes\x12#\n" +
-	"\rown_positions\x18\x06 \x01(\fR\fownPositions\"J\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"J\n" +
 	"\aKeyRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -2164,7 +1948,7 @@ func file_api_rootdiff_v1_replica_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_replica_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),     // 0: rootdiff.v1.GetTopologyRequest
 	(*Topology)(nil),               // 1: rootdiff.v1.Topology
@@ -2174,47 +1958,42 @@ var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*Responses)(nil),              // 5: rootdiff.v1.Responses
 	(*Error)(nil),                  // 6: rootdiff.v1.Error
 	(*Root)(nil),                   // 7: rootdiff.v1.Root
-	(*ShardWrite)(nil),             // 8: rootdiff.v1.ShardWrite
-	(*ShardWriteResult)(nil),       // 9: rootdiff.v1.ShardWriteResult
-	(*KeyRead)(nil),                // 10: rootdiff.v1.KeyRead
-	(*KeyReadResult)(nil),          // 11: rootdiff.v1.KeyReadResult
-	(*RootRead)(nil),               // 12: rootdiff.v1.RootRead
-	(*RootReadResult)(nil),         // 13: rootdiff.v1.RootReadResult
-	(*PageRead)(nil),               // 14: rootdiff.v1.PageRead
-	(*PageReadResult)(nil),         // 15: rootdiff.v1.PageReadResult
-	(*WatchFramesRequest)(nil),     // 16: rootdiff.v1.WatchFramesRequest
-	(*Frame)(nil),                  // 17: rootdiff.v1.Frame
-	(*ConsumerReport)(nil),         // 18: rootdiff.v1.ConsumerReport
-	(*ReportConsumerResponse)(nil), // 19: rootdiff.v1.ReportConsumerResponse
-	(*ReopenSlotRequest)(nil),      // 20: rootdiff.v1.ReopenSlotRequest
-	(*ReopenSlotResponse)(nil),     // 21: rootdiff.v1.ReopenSlotResponse
+	(*KeyRead)(nil),                // 8: rootdiff.v1.KeyRead
+	(*KeyReadResult)(nil),          // 9: rootdiff.v1.KeyReadResult
+	(*RootRead)(nil),               // 10: rootdiff.v1.RootRead
+	(*RootReadResult)(nil),         // 11: rootdiff.v1.RootReadResult
+	(*PageRead)(nil),               // 12: rootdiff.v1.PageRead
+	(*PageReadResult)(nil),         // 13: rootdiff.v1.PageReadResult
+	(*WatchFramesRequest)(nil),     // 14: rootdiff.v1.WatchFramesRequest
+	(*Frame)(nil),                  // 15: rootdiff.v1.Frame
+	(*ConsumerReport)(nil),         // 16: rootdiff.v1.ConsumerReport
+	(*ReportConsumerResponse)(nil), // 17: rootdiff.v1.ReportConsumerResponse
+	(*ReopenSlotRequest)(nil),      // 18: rootdiff.v1.ReopenSlotRequest
+	(*ReopenSlotResponse)(nil),     // 19: rootdiff.v1.ReopenSlotResponse
 }
 var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.Topology.nodes:type_name -> rootdiff.v1.Node
 	3,  // 1: rootdiff.v1.Topology.shards:type_name -> rootdiff.v1.ShardPlacement
-	8,  // 2: rootdiff.v1.Requests.writes:type_name -> rootdiff.v1.ShardWrite
-	10, // 3: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
-	12, // 4: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
-	14, // 5: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
-	9,  // 6: rootdiff.v1.Responses.writes:type_name -> rootdiff.v1.ShardWriteResult
-	11, // 7: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
-	13, // 8: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
-	15, // 9: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
-	6,  // 10: rootdiff.v1.ShardWriteResult.error:type_name -> rootdiff.v1.Error
-	6,  // 11: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 12: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
-	6,  // 13: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 14: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
-	7,  // 15: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
-	7,  // 16: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
-	6,  // 17: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 18: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
-	7,  // 19: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	8,  // 2: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
+	10, // 3: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
+	12, // 4: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
+	9,  // 5: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
+	11, // 6: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
+	13, // 7: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
+	6,  // 8: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 9: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
+	6,  // 10: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 11: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
+	7,  // 12: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
+	7,  // 13: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
+	6,  // 14: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 15: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
+	7,  // 16: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_replica_proto_init() }
@@ -2228,7 +2007,7 @@ func file_api_rootdiff_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_replica_proto_rawDesc), len(file_api_rootdiff_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

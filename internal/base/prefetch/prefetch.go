@@ -27,3 +27,12 @@ func WriteSlice[T any](slice []T) {
 		prefetchForWrite(uintptr(unsafe.Pointer(&slice[0])), uintptr(len(slice))*unsafe.Sizeof(slice[0]))
 	}
 }
+
+// Append prefetches the memory that an append of count elements to *slice writes, up to 1 KiB. It needs no lock on
+// *slice, since a torn read only gives a useless address.
+//
+//go:norace
+func Append[T any](slice *[]T, count int) {
+	size := unsafe.Sizeof((*slice)[0])
+	prefetchForWrite(uintptr(unsafe.Pointer(unsafe.SliceData(*slice)))+uintptr(len(*slice))*size, min(uintptr(count)*size, 1<<10))
+}

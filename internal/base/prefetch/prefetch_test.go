@@ -14,6 +14,7 @@ func TestPrefetchAcceptsNilAndChangesNothing(t *testing.T) {
 	for start := range 130 {
 		ReadSlice(data[start:])
 		WriteSlice(data[:start])
+		Append(&data, start)
 		Write((*[300]byte)(data[start:]))
 	}
 	require.Equal(t, bytes.Repeat([]byte{7}, 1000), data)

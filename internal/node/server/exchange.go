@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -23,6 +24,8 @@ const (
 	maxUnansweredRequests = 1 << 16
 	// maxUnsentReads bounds the values that one stream holds in memory.
 	maxUnsentReads = 64
+	// prefetchedWriteCount is the number of writes whose cache misses overlap.
+	prefetchedWriteCount = 16
 )
 
 // exchangeHandler validates, authorizes and dispatches the requests of one Replica.Exchange stream.
@@ -56,16 +59,20 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 		} else if err != nil {
 			return err
 		}
+		writeCount, err := wire.CountShardWrites(requests.Writes)
+		if err != nil {
+			return err
+		}
 		var slot sendSlot
 		if len(requests.Writes) > 0 || requests.SentAtUs != 0 {
 			untilRound, window := node.host.GetNextRound()
 			slot = newSendSlot(requests.SentAtUs, untilRound, window)
 		}
-		if count := e.outbox.beginRequests(len(requests.Writes)+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
+		if count := e.outbox.beginRequests(writeCount+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
 			return apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
 		}
-		for _, request := range requests.Writes {
-			e.submitWrite(request)
+		if writeCount > 0 {
+			e.submitWrites(requests.Writes)
 		}
 		for _, request := range requests.Reads {
 			e.submitKeyRead(request)
@@ -103,57 +110,74 @@ func (e *exchangeHandler) prepareRelease(message *rootdiffv1.Responses) func() {
 	}
 }
 
-func (e *exchangeHandler) submitWrite(request *rootdiffv1.ShardWrite) {
-	id := request.Id
-	complete := func(result shard.Result, refusal *apierror.Error) { e.outbox.addWriteResult(id, &result, refusal) }
-	write, err := e.validateWrite(request)
-	if err == nil {
-		err = e.node.checkQuorumSpace(request.Shard, request.MayBeApplied)
-	}
-	var replica *shard.Replica
-	if err == nil {
-		replica, err = e.node.getServingReplica(request.Shard)
-	}
-	if err != nil {
-		complete(shard.Result{}, apierror.Convert(err))
-		return
-	}
-	write.Done = complete
+// submitWrites proposes or refuses each of the packed writes, which are well-formed.
+func (e *exchangeHandler) submitWrites(packed []byte) {
+	var requests [prefetchedWriteCount]wire.ShardWrite
+	write, now := shard.Write{Receiver: e.outbox}, time.Now()
 	if e.principal.Rights&auth.Admin == 0 {
 		write.TokenName = e.principal.Name
 	}
-	replica.Propose(write)
+	for decoder := wire.NewDecoder(packed); decoder.Len() > 0; {
+		count := 0
+		for ; count < len(requests) && decoder.Len() > 0; count++ {
+			decoder.ReadShardWrite(&requests[count])
+		}
+		for index := range count {
+			if replica := e.node.shards.GetReplica(requests[index].Shard); replica != nil {
+				replica.PrefetchQueue(len(requests[index].Transactions))
+			}
+		}
+		for index := range count {
+			if err := e.submitWrite(&requests[index], &write, now); err != nil {
+				e.outbox.AddResult(requests[index].ID, shard.Result{}, apierror.Convert(err))
+			}
+		}
+	}
 }
 
-func (e *exchangeHandler) validateWrite(request *rootdiffv1.ShardWrite) (write shard.Write, err error) {
-	if len(request.Session) != len(write.Session) || request.Sequence == 0 {
-		return write, apierror.New(apierror.InvalidArgument, "expected a session of %d bytes and a sequence above 0, actual %d bytes and %d", len(write.Session), len(request.Session), request.Sequence)
+// submitWrite completes write from request, and proposes it unless it returns an error.
+func (e *exchangeHandler) submitWrite(request *wire.ShardWrite, write *shard.Write, now time.Time) error {
+	if err := e.validateWrite(request, write); err != nil {
+		return err
 	}
-	if err := errors.Join(
-		wire.CheckSize("packed transaction size in bytes", len(request.Transactions), wire.MaxShardWriteBytes),
-		e.principal.CheckRight(auth.Write),
-	); err != nil {
-		return write, err
+	err := e.node.checkQuorumSpace(request.Shard, request.MayBeApplied)
+	// The status is that of the entry's first write. A replica that stops serving refuses all writes of the entry.
+	replica := e.node.shards.GetReplica(request.Shard)
+	if err == nil && (replica == nil || !replica.HasQueuedWrites()) {
+		replica, err = e.node.getServingReplica(request.Shard)
 	}
-	write.IsWriteBack = true
+	if err == nil {
+		write.ID, write.Command = request.ID, request.Command
+		replica.Propose(write, now)
+	}
+	return err
+}
+
+func (e *exchangeHandler) validateWrite(request *wire.ShardWrite, write *shard.Write) error {
+	if request.Sequence == 0 {
+		return apierror.New(apierror.InvalidArgument, "the write has sequence 0, expected at least 1")
+	}
+	if err := wire.CheckSize("packed transaction size in bytes", len(request.Transactions), wire.MaxShardWriteBytes); err != nil {
+		return err
+	}
+	if err := e.principal.CheckRight(auth.Write); err != nil {
+		return err
+	}
+	write.IsWriteBack, write.TransactionCount = true, 0
 	reader := &e.transactions
 	for reader.Reset(request.Transactions); reader.Next(); write.TransactionCount++ {
 		if err := e.validateTransaction(request.Shard, reader.Depth, reader.Operations); err != nil {
-			return write, err
+			return err
 		}
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
 	}
 	if err := reader.Err(); err != nil {
-		return write, err
+		return err
 	}
 	if write.TransactionCount == 0 {
-		return write, apierror.New(apierror.InvalidArgument, "the write has 0 transactions, expected at least 1")
+		return apierror.New(apierror.InvalidArgument, "the write has 0 transactions, expected at least 1")
 	}
-	write.Command = shard.Command{
-		Session: shard.SessionID(request.Session), Sequence: request.Sequence, AcknowledgedSequence: request.AcknowledgedSequence,
-		KnownIndex: request.KnownIndex, Transactions: request.Transactions,
-	}
-	return write, nil
+	return nil
 }
 
 func (e *exchangeHandler) validateTransaction(expectedShard uint32, depth uint8, operations []wire.Operation) error {

@@ -9,10 +9,12 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 )
 
@@ -24,13 +26,16 @@ const (
 	responseOverheadBytes   = 128
 	// minSharedChangesBytes is the size from which a page's changes are sent without being copied.
 	minSharedChangesBytes = 8 << 10
-	// slotMarginDivisor divides the batch window into the time by which a client's writes should precede a
-	// round, and for which a write's result waits for those of the stream's other writes.
+	// slotMarginDivisor divides the batch window into the time by which a client's writes should precede a round.
 	slotMarginDivisor = 4
+	// resultDelayDivisor divides the batch window into the time for which a result waits for the others of its round.
+	resultDelayDivisor = 2
+	typicalAnswerBytes = 16
+	// maxSpareBytes bounds the buffer that a stream keeps for the answers of writes.
+	maxSpareBytes = 16 << 10
 )
 
 var (
-	writesField  = rpc.GetFieldNumber(&rootdiffv1.Responses{}, "writes")
 	pagesField   = rpc.GetFieldNumber(&rootdiffv1.Responses{}, "pages")
 	changesField = rpc.GetFieldNumber(&rootdiffv1.PageReadResult{}, "changes")
 )
@@ -51,25 +56,41 @@ type outbox struct {
 	wake           chan struct{}
 	drained        chan struct{}
 
-	// queuedBytes is the size of the messages that have not been passed to gRPC.
-	queuedBytes atomic.Int64
-
 	sendMutex sync.Mutex // Serializes SendMsg. Taken before mutex.
+	// spareWrites is the buffer of the write results that were sent last. sendMutex guards it.
+	spareWrites []byte
 
-	mutex           sync.Mutex // Guards the fields below.
-	messages        []queuedMessage
-	unansweredCount int
-	isDispatching   bool
-	isDraining      bool
-	// isWoken is true from a signal on wake until the messages are taken.
-	isWoken bool
+	outboxQueue
+	// outboxQueue.mutex guards the fields below.
+	messages   []queuedMessage
+	isDraining bool
 	// timer ends the wait of a write's result, or else the heartbeat interval. It runs while a request is unanswered.
 	timer          *time.Timer
 	isTimerRunning bool
-	slot           sendSlot
-	// writeResult is scratch space for encoding.
-	writeResult rootdiffv1.ShardWriteResult
+	// laterRoundEnds continues roundEnd, for the later request messages.
+	laterRoundEnds []uint64
 }
+
+// outboxQueue is the part of an outbox that every result changes.
+type outboxQueue struct {
+	// queuedBytes is the size of the responses that have not been passed to the stream.
+	queuedBytes atomic.Int64
+
+	mutex sync.Mutex // Guards the fields below.
+	// writes holds the packed answers that are not in messages yet.
+	writes                      []byte
+	requestCount, responseCount uint64
+	// roundEnd is requestCount as of the oldest request message that has unanswered requests, if responses came in order.
+	roundEnd      uint64
+	slot          sendSlot
+	isDispatching bool
+	// isWoken is true from a signal on wake until the messages are taken.
+	isWoken bool
+	// isEmpty is true until the first response after the messages were taken.
+	isEmpty bool
+}
+
+func (q *outboxQueue) countUnanswered() int { return int(q.requestCount - q.responseCount) }
 
 // sendSlot is zero unless the node proposes in rounds.
 type sendSlot struct {
@@ -88,8 +109,6 @@ func newSendSlot(sentAtUs uint64, untilRound, window time.Duration) sendSlot {
 }
 
 type queuedMessage struct {
-	// writes is the encoded field of that name, and responses has the others.
-	writes    []byte
 	responses *rootdiffv1.Responses
 	byteCount int
 }
@@ -97,6 +116,7 @@ type queuedMessage struct {
 func newOutbox(stream grpc.ServerStream, account *admission.Account, prepareRelease func(*rootdiffv1.Responses) func()) *outbox {
 	o := &outbox{stream: stream, account: account, prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{}), timer: time.NewTimer(heartbeatInterval)}
 	o.timer.Stop()
+	o.isEmpty = true
 	return o
 }
 
@@ -106,16 +126,20 @@ func (o *outbox) getQueuedBytes() int { return int(o.queuedBytes.Load()) }
 func (o *outbox) beginRequests(count int, slot sendSlot) int {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.unansweredCount += count
+	if o.requestCount += uint64(count); o.roundEnd <= o.responseCount {
+		o.roundEnd = o.requestCount
+	} else if count > 0 {
+		o.laterRoundEnds = append(o.laterRoundEnds, o.requestCount)
+	}
 	o.isDispatching, o.slot = true, slot
-	return o.unansweredCount
+	return o.countUnanswered()
 }
 
 // endRequests sends the responses that are ready.
 func (o *outbox) endRequests() error {
 	o.mutex.Lock()
 	o.isDispatching = false
-	isReady := len(o.messages) > 0
+	isReady := o.isWoken
 	if !isReady && !o.isTimerRunning {
 		o.restartHeartbeat()
 	}
@@ -128,35 +152,48 @@ func (o *outbox) endRequests() error {
 
 // restartHeartbeat requires the mutex.
 func (o *outbox) restartHeartbeat() {
-	if o.unansweredCount > 0 {
+	if o.countUnanswered() > 0 {
 		o.timer.Reset(heartbeatInterval)
 	} else if o.isTimerRunning {
 		o.timer.Stop()
 	}
-	o.isTimerRunning = o.unansweredCount > 0
+	o.isTimerRunning = o.countUnanswered() > 0
 }
 
-// countResponse answers one request, and returns the message for its payloadBytes. It requires the mutex.
-func (o *outbox) countResponse(payloadBytes int) *queuedMessage {
+// getOpenMessage returns the message that takes the next response. It requires the mutex.
+func (o *outbox) getOpenMessage() *queuedMessage {
 	if len(o.messages) == 0 || o.messages[len(o.messages)-1].byteCount >= maxResponseMessageBytes {
 		o.messages = append(o.messages, queuedMessage{responses: &rootdiffv1.Responses{}})
 	}
-	last, byteCount := &o.messages[len(o.messages)-1], responseOverheadBytes+payloadBytes
-	last.byteCount += byteCount
-	o.unansweredCount--
-	return last
+	return &o.messages[len(o.messages)-1]
 }
 
-// scheduleSend follows a response, which isFirst in the queue. It requires the mutex.
-func (o *outbox) scheduleSend(isFirst, isUrgent bool) {
+// packWrites moves the answers of writes into a message. It requires the mutex.
+func (o *outbox) packWrites(nextBuffer []byte) {
+	if last := len(o.messages) - 1; last >= 0 && o.messages[last].responses.Writes != nil {
+		o.messages = append(o.messages, queuedMessage{responses: &rootdiffv1.Responses{}})
+	}
+	message := o.getOpenMessage()
+	message.responses.Writes, message.byteCount, o.writes = o.writes, message.byteCount+len(o.writes), nextBuffer
+}
+
+// countResponse follows a response of byteCount bytes, and arranges to send it. It requires the mutex.
+func (o *outbox) countResponse(byteCount int, isUrgent bool) {
+	o.queuedBytes.Add(int64(byteCount))
+	o.responseCount++
+	isFirst, isRoundEnd := o.isEmpty, o.responseCount == o.roundEnd
+	o.isEmpty = false
+	if isRoundEnd && len(o.laterRoundEnds) > 0 {
+		o.roundEnd, o.laterRoundEnds = o.laterRoundEnds[0], o.laterRoundEnds[1:]
+	}
 	switch {
-	case o.slot.window == 0 || o.unansweredCount == 0 || isUrgent:
-		if !o.isWoken && !o.isDispatching {
-			o.isWoken = true
+	case o.isWoken:
+	case o.slot.window == 0 || isRoundEnd || isUrgent:
+		if o.isWoken = true; !o.isDispatching {
 			wait.Notify(o.wake)
 		}
 	case isFirst:
-		o.timer.Reset(o.slot.window / slotMarginDivisor)
+		o.timer.Reset(o.slot.window / resultDelayDivisor)
 		o.isTimerRunning = true
 	}
 }
@@ -165,29 +202,32 @@ func (o *outbox) scheduleSend(isFirst, isUrgent bool) {
 func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	isFirst := len(o.messages) == 0
-	add(o.countResponse(payloadBytes).responses)
-	o.queuedBytes.Add(int64(responseOverheadBytes + payloadBytes))
-	o.scheduleSend(isFirst, false)
+	message := o.getOpenMessage()
+	add(message.responses)
+	message.byteCount += responseOverheadBytes + payloadBytes
+	o.countResponse(responseOverheadBytes+payloadBytes, false)
 }
 
-// addWriteResult answers the write with id.
-func (o *outbox) addWriteResult(id uint64, result *shard.Result, refusal *apierror.Error) {
+// Prefetch implements shard.ResultReceiver.
+func (o *outbox) Prefetch() {
+	prefetch.Write(&o.outboxQueue)
+	prefetch.Append(&o.writes, typicalAnswerBytes)
+}
+
+// AddResult implements shard.ResultReceiver.
+func (o *outbox) AddResult(id uint64, result shard.Result, refusal *apierror.Error) {
+	answer := wire.WriteAnswer{ID: id, CommandResult: result}
+	if refusal != nil {
+		answer.Error = apierror.ToProto(refusal)
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	encoded, isFirst, payloadBytes := &o.writeResult, len(o.messages) == 0, len(result.Outcomes)+len(result.OwnPositions)
-	encoded.Id, encoded.Epoch, encoded.Generation, encoded.Error = id, result.Position.Epoch, result.Position.Generation, nil
-	encoded.Outcomes, encoded.OwnPositions = result.Outcomes, result.OwnPositions
-	if refusal != nil {
-		encoded.Error = apierror.ToProto(refusal)
+	startOffset := len(o.writes)
+	o.writes = wire.AppendWriteAnswer(o.writes, &answer)
+	o.countResponse(len(o.writes)-startOffset, refusal != nil)
+	if len(o.writes) >= maxResponseMessageBytes {
+		o.packWrites(nil)
 	}
-	message := o.countResponse(payloadBytes)
-	if message.writes == nil {
-		message.writes = make([]byte, 0, 24*min(o.unansweredCount+2, 1024))
-	}
-	message.writes = rpc.AppendField(message.writes, writesField, encoded)
-	o.queuedBytes.Add(int64(responseOverheadBytes + payloadBytes))
-	o.scheduleSend(isFirst, refusal != nil)
 }
 
 // sendMessages sends what is queued, or else an empty message if isHeartbeatDue and a request is unanswered.
@@ -195,9 +235,16 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
 	o.mutex.Lock()
+	if len(o.writes) > 0 {
+		sentWrites := o.writes
+		o.packWrites(o.spareWrites[:0])
+		if o.spareWrites = sentWrites; cap(sentWrites) > maxSpareBytes {
+			o.spareWrites = nil
+		}
+	}
 	messages, slot := o.messages, o.slot
-	o.messages, o.isWoken = nil, false
-	if len(messages) == 0 && isHeartbeatDue && o.unansweredCount > 0 {
+	o.messages, o.isWoken, o.isEmpty = nil, false, true
+	if len(messages) == 0 && isHeartbeatDue && o.countUnanswered() > 0 {
 		messages = append(messages, queuedMessage{responses: &rootdiffv1.Responses{}})
 	}
 	if len(messages) > 0 || isHeartbeatDue {
@@ -206,10 +253,10 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 	o.mutex.Unlock()
 	for _, message := range messages {
 		o.queuedBytes.Add(int64(-message.byteCount))
-		if message.writes != nil && slot.clientTimeUs != 0 {
+		if message.responses.Writes != nil && slot.clientTimeUs != 0 {
 			message.responses.SendSlotUs, message.responses.BatchWindowUs = slot.clientTimeUs, uint32(slot.window.Microseconds())
 		}
-		tracked := o.account.TrackMessage(encodeResponses(message.writes, message.responses), o.prepareRelease(message.responses))
+		tracked := o.account.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
 		if err := o.stream.SendMsg(tracked); err != nil {
 			return err
 		}
@@ -221,18 +268,18 @@ func isLargePage(page *rootdiffv1.PageReadResult) bool {
 	return len(page.Changes) >= minSharedChangesBytes
 }
 
-// encodeResponses returns what to send for the encoded writes and message. The result refers to the changes
+// encodeResponses returns what to send for message. The result refers to the changes
 // of large pages, which many streams share. Those pages come last.
-func encodeResponses(writes []byte, message *rootdiffv1.Responses) any {
+func encodeResponses(message *rootdiffv1.Responses) any {
 	pages := message.Pages
 	if !slices.ContainsFunc(pages, isLargePage) {
-		if writes == nil {
+		if message.Writes == nil {
 			return message
 		}
-		return rpc.Raw(rpc.AppendMessage(writes, message))
+		return rpc.Raw(rpc.AppendMessage(nil, message))
 	}
 	message.Pages = slices.DeleteFunc(slices.Clone(pages), isLargePage)
-	head := rpc.AppendMessage(writes, message)
+	head := rpc.AppendMessage(nil, message)
 	message.Pages = pages
 	var parts rpc.RawParts
 	for _, page := range pages {
@@ -265,7 +312,7 @@ func (o *outbox) runSender() {
 		}
 		err := o.sendMessages(isHeartbeatDue)
 		o.mutex.Lock()
-		isDrained := o.isDraining && o.unansweredCount == 0 && len(o.messages) == 0
+		isDrained := o.isDraining && o.countUnanswered() == 0 && o.isEmpty
 		o.mutex.Unlock()
 		if err != nil || isDrained {
 			return

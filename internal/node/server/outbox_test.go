@@ -15,6 +15,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
@@ -22,14 +23,14 @@ import (
 func TestLargePagesAreEncodedWithoutCopying(t *testing.T) {
 	changes := slices.Clip(bytes.Repeat([]byte("change"), minSharedChangesBytes))
 	message := &rootdiffv1.Responses{
-		Writes: []*rootdiffv1.ShardWriteResult{{Id: 1, Generation: 7}},
+		Writes: wire.AppendWriteAnswer(nil, &wire.WriteAnswer{ID: 1}),
 		Pages: []*rootdiffv1.PageReadResult{
 			{Id: 2, Changes: []byte("small"), Done: true},
 			{Id: 3, Changes: changes, ChangeCount: 9, LastKey: []byte("key"), To: &rootdiffv1.Root{Generation: 7}},
 			{Id: 4, Changes: changes[1:], Done: true},
 		},
 	}
-	parts := encodeResponses(nil, message).(rpc.RawParts)
+	parts := encodeResponses(message).(rpc.RawParts)
 	require.Same(t, &changes[0], &parts[1][0])
 	var decoded rootdiffv1.Responses
 	require.NoError(t, proto.Unmarshal(bytes.Join(parts, nil), &decoded))
@@ -67,8 +68,13 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 		}
 		answerAfter := func(delay time.Duration) {
 			time.Sleep(delay)
-			o.addWriteResult(1, &shard.Result{}, nil)
+			o.AddResult(1, shard.Result{}, nil)
 			synctest.Wait()
+		}
+		countWrites := func(message *rootdiffv1.Responses) int {
+			answers, err := wire.DecodeWriteAnswers(nil, message.Writes)
+			require.NoError(t, err)
+			return len(answers)
 		}
 		receiveAfter := func(expected time.Duration) *rootdiffv1.Responses {
 			start := time.Now()
@@ -82,28 +88,30 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 			answerAfter(time.Millisecond)
 		}
 		message := receiveAfter(0)
-		require.Len(t, message.Writes, 3)
+		require.Equal(t, 3, countWrites(message))
 		require.EqualValues(t, 20_000, message.BatchWindowUs)
 		require.EqualValues(t, 1_007_000, message.SendSlotUs-20_000)
 
 		dispatch(2, newSendSlot(0, 0, window))
 		answerAfter(0)
-		require.Zero(t, receiveAfter(window/slotMarginDivisor).BatchWindowUs)
+		require.Zero(t, receiveAfter(window/resultDelayDivisor).BatchWindowUs)
 		require.Empty(t, receiveAfter(heartbeatInterval).Writes)
 
-		dispatch(1, newSendSlot(0, 0, window)) // With the write that is still unanswered.
+		dispatch(2, newSendSlot(0, 0, window))
+		answerAfter(0)
+		require.Equal(t, 1, countWrites(receiveAfter(0)), "the last result of a message does not wait for a later one")
 		o.addResponse(0, func(message *rootdiffv1.Responses) {
 			message.Reads = append(message.Reads, new(rootdiffv1.KeyReadResult))
 		})
 		answerAfter(time.Millisecond)
 		message = receiveAfter(0)
-		require.Equal(t, []int{1, 1}, []int{len(message.Reads), len(message.Writes)})
+		require.Equal(t, []int{1, 1}, []int{len(message.Reads), countWrites(message)})
 
 		dispatch(2, sendSlot{})
 		answerAfter(0)
-		require.Len(t, receiveAfter(0).Writes, 1)
+		require.Equal(t, 1, countWrites(receiveAfter(0)))
 		answerAfter(0)
-		require.Len(t, receiveAfter(0).Writes, 1)
+		require.Equal(t, 1, countWrites(receiveAfter(0)))
 		require.NoError(t, o.drain())
 		require.Empty(t, stream.messages)
 	})

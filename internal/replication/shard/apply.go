@@ -23,6 +23,7 @@ type applier struct {
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
 
+	outcomes       []wire.Outcome
 	keyedPositions []keyedPosition
 	transactions   wire.TransactionReader
 }
@@ -99,7 +100,7 @@ func (r *Replica) applyBatch(batch *entryBatch) error {
 	if err := r.store.Prepare(batch.writes); err != nil {
 		return err
 	}
-	r.prefetchSessions(batch.commands)
+	r.sessions.prefetchSessions(batch.commands)
 	for index := range batch.entries {
 		if err := r.executeEntry(batch, &batch.entries[index]); err != nil {
 			return err
@@ -131,7 +132,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 	r.version = max(r.version, header.version)
 	r.advanceClock(header.clockMs)
 	r.applyTime(header.markMs)
-	r.sessionCount.Store(int64(len(r.sessions)))
+	r.sessionCount.Store(int64(r.sessions.count))
 	r.applyRetention(header)
 	r.operations.Expire(r.horizonMs, r.appliedIndex)
 
@@ -143,15 +144,15 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		return r.executeOperationEntry(entry.operation, own)
 	}
 	for index := entry.firstCommand; index < entry.endCommand; index++ {
-		command, extent := &batch.commands[index], batch.extents[index]
+		command := &batch.commands[index]
 		result, refusal, err := r.executeOnce(command, func(transactions []byte) (Result, error) {
-			return r.executeTransactions(transactions, command.IdempotencyKey, extent.transactionCount, batch.writes[extent.firstWrite:])
+			return r.executeTransactions(transactions, command.IdempotencyKey, batch.writes[batch.firstWrites[index]:])
 		})
 		switch {
 		case own != nil && err != nil:
-			failWrites(own.writes[index-entry.firstCommand:], r.proposer.newNotLeaderError(true))
+			own.failFrom(index-entry.firstCommand, r.proposer.newNotLeaderError(true))
 		case own != nil:
-			own.writes[index-entry.firstCommand].Done(result, refusal)
+			own.complete(index-entry.firstCommand, result, refusal)
 		}
 		if err != nil {
 			return err
@@ -160,9 +161,6 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 	return nil
 }
 
-// singleOutcomes backs the results of the commands with one transaction, which most are.
-var singleOutcomes = [...]wire.Outcome{wire.OutcomeChanged, wire.OutcomeUnchanged, wire.OutcomeConditionFailed, wire.OutcomeIdempotencyMismatch, wire.OutcomeReplaced}
-
 // keyedPosition is the position that a transaction with an idempotency key reports.
 type keyedPosition struct {
 	transactionIndex int
@@ -170,12 +168,9 @@ type keyedPosition struct {
 }
 
 // executeTransactions takes the prepared writes from the first operation of transactions on. commandKey,
-// unless it is empty, is the idempotency key of the only transaction.
-func (r *Replica) executeTransactions(transactions, commandKey []byte, transactionCount int, writes []history.Write) (Result, error) {
-	var outcomes []wire.Outcome
-	if transactionCount > 1 {
-		outcomes = make([]wire.Outcome, 0, transactionCount)
-	}
+// unless it is empty, is the idempotency key of the only transaction. The result is valid until the next call.
+func (r *Replica) executeTransactions(transactions, commandKey []byte, writes []history.Write) (Result, error) {
+	outcomes := r.outcomes[:0]
 	reader := &r.transactions
 	execute := func() (wire.Outcome, error) {
 		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
@@ -202,12 +197,9 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, transacti
 		if err != nil {
 			return Result{}, err
 		}
-		if transactionCount == 1 {
-			outcomes = singleOutcomes[outcome : outcome+1 : outcome+1]
-		} else {
-			outcomes = append(outcomes, outcome)
-		}
+		outcomes = append(outcomes, outcome)
 	}
+	r.outcomes = outcomes
 	r.writeCount.Add(uint64(len(outcomes)))
 	result := Result{Position: r.position, Outcomes: outcomes}
 	for _, keyed := range r.keyedPositions {

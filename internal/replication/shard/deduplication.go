@@ -3,7 +3,6 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -25,51 +24,10 @@ const (
 	discardIntervalMs = 250
 )
 
-// Result is the result of a Command. It is immutable.
-type Result struct {
-	// Position is the shard's position after the command.
-	Position wire.Position
-	// Outcomes has one element per transaction.
-	Outcomes []wire.Outcome
-	// OwnPositions is a list of wire.AppendOwnPosition.
-	OwnPositions []byte
-}
-
-type session struct {
-	openIndex, usedClockMs, lastSequence uint64
-	// results belong to the last len(results) sequence numbers.
-	results []Result
-	// firstResult backs results while there is at most one, which saves a cache miss in most commands.
-	firstResult [1]Result
-}
-
-// prefetchSessions reads the sessions of commands in one loop, in which their cache misses overlap.
-func (s *state) prefetchSessions(commands []Command) {
-	for index := range commands {
-		if current := s.sessions[commands[index].Session]; current != nil {
-			s.prefetchSum += current.lastSequence + uint64(len(current.firstResult[0].OwnPositions))
-		}
-	}
-}
-
-func sumResultBytes(results ...Result) (byteCount int) {
-	for _, result := range results {
-		byteCount += resultOverheadBytes + len(result.Outcomes) + len(result.OwnPositions)
-	}
-	return byteCount
-}
-
-// hasSession may run beside the application of entries.
-func (s *state) hasSession(id SessionID) bool {
-	s.sessionsMutex.Lock()
-	defer s.sessionsMutex.Unlock()
-	return s.sessions[id] != nil
-}
-
 // admitCommand returns the session in which command is the next to execute. Otherwise it returns a
 // nil session and either the result of the command's first execution or a refusal.
 func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Error) {
-	current := s.sessions[command.Session]
+	current := s.sessions.find(&command.Session)
 	if current == nil {
 		// A session opens at an index above its KnownIndex, so an expired one always fails this test.
 		if command.KnownIndex < s.expiredOpenIndex {
@@ -77,20 +35,16 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 			refusal.KnownIndex = s.appliedIndex
 			return nil, Result{}, refusal
 		}
-		if len(s.sessions) >= maxRecordCount {
-			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", len(s.sessions))
+		if s.sessions.count >= maxRecordCount {
+			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", s.sessions.count)
 		}
-		current = &session{openIndex: s.appliedIndex}
-		s.sessionsMutex.Lock()
-		s.sessions[command.Session] = current
-		s.sessionsMutex.Unlock()
+		current = newSession(command.Session, s.appliedIndex)
+		s.sessions.insert(current)
 	}
 	current.usedClockMs = s.clockMs
 	unacknowledgedCount := current.lastSequence - min(command.AcknowledgedSequence, current.lastSequence)
-	if resultCount := uint64(len(current.results)); resultCount > unacknowledgedCount {
-		acknowledgedCount := int(resultCount - unacknowledgedCount)
-		s.resultBytes -= sumResultBytes(current.results[:acknowledgedCount]...)
-		current.results = slices.Delete(current.results, 0, acknowledgedCount)
+	if uint64(current.resultCount) > unacknowledgedCount {
+		s.resultBytes -= current.dropResults(current.resultCount - uint32(unacknowledgedCount))
 	}
 	switch {
 	case command.Sequence > command.AcknowledgedSequence && command.AcknowledgedSequence > current.lastSequence:
@@ -100,13 +54,15 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 		refusal.KnownIndex = s.appliedIndex
 		return nil, Result{}, refusal
 	case command.Sequence <= current.lastSequence:
-		if age := current.lastSequence - command.Sequence; age < uint64(len(current.results)) {
-			return nil, current.results[len(current.results)-1-int(age)], nil
+		for index, result := range current.listResults {
+			if current.lastSequence-command.Sequence == uint64(int(current.resultCount)-1-index) {
+				return nil, result, nil
+			}
 		}
 		return nil, Result{}, apierror.New(apierror.OutcomeUnknown, "the result of sequence %d was already acknowledged", command.Sequence)
-	case command.Sequence != current.lastSequence+1 || len(current.results) >= wire.MaxUnacknowledgedWrites:
+	case command.Sequence != current.lastSequence+1 || current.resultCount >= wire.MaxUnacknowledgedWrites:
 		return nil, Result{}, apierror.New(apierror.SequenceGap, "expected sequence %d, actual %d, with %d unacknowledged results",
-			current.lastSequence+1, command.Sequence, len(current.results))
+			current.lastSequence+1, command.Sequence, current.resultCount)
 	case s.resultBytes >= maxResultBytes:
 		return nil, Result{}, apierror.New(apierror.Overloaded, "the shard holds %d bytes of unacknowledged results, limit is %d", s.resultBytes, maxResultBytes)
 	case len(command.IdempotencyKey) > 0 && s.version == wire.FormatVersion1 && s.keys.GetMemtableCount() >= maxRecordCount:
@@ -119,7 +75,7 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 }
 
 // executeOnce runs execute unless command repeats an earlier one. A failure of execute is returned
-// as err and leaves the state unusable.
+// as err and leaves the state unusable. The result is valid until the next call.
 func (s *state) executeOnce(command *Command, execute func(transactions []byte) (Result, error)) (result Result, refusal *apierror.Error, err error) {
 	current, result, refusal := s.admitCommand(command)
 	if current == nil {
@@ -130,11 +86,7 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 	}
 	result, err = execute(command.Transactions)
 	current.lastSequence++
-	if len(current.results) == 0 && cap(current.results) <= 4 {
-		current.results = current.firstResult[:0]
-	}
-	current.results = append(current.results, result)
-	s.resultBytes += sumResultBytes(result)
+	s.resultBytes += current.addResult(&result)
 	return result, nil, err
 }
 
@@ -142,18 +94,15 @@ func (s *state) executeOnce(command *Command, execute func(transactions []byte) 
 // client never acknowledges its last results. The sessions keep their sequences, so a retry is not executed again: it gets
 // a result without outcomes, which a client reports as outcome_unknown and accepts for its fence.
 func (s *state) discardOutcomes() {
-	ids := slices.SortedFunc(maps.Keys(s.sessions), func(first, second SessionID) int {
-		return cmp.Or(cmp.Compare(s.sessions[first].usedClockMs, s.sessions[second].usedClockMs), bytes.Compare(first[:], second[:]))
+	sessions := s.sessions.list()
+	slices.SortFunc(sessions, func(first, second *session) int {
+		return cmp.Or(cmp.Compare(first.usedClockMs, second.usedClockMs), bytes.Compare(first.id[:], second.id[:]))
 	})
-	for _, id := range ids {
+	for _, session := range sessions {
 		if s.resultBytes <= maxResultBytes/2 {
 			return
 		}
-		results := s.sessions[id].results
-		for index, result := range results {
-			s.resultBytes -= len(result.Outcomes) + len(result.OwnPositions)
-			results[index] = Result{Position: result.Position}
-		}
+		s.resultBytes -= session.discardOutcomes()
 	}
 }
 
@@ -167,14 +116,16 @@ func (s *state) advanceClock(clockMs uint64) {
 	if s.clockMs/sweepIntervalMs == previousMs/sweepIntervalMs {
 		return
 	}
-	for id, session := range s.sessions {
-		if s.clockMs-session.usedClockMs > sessionLifetimeMs {
+	kept := slices.DeleteFunc(s.sessions.list(), func(session *session) bool {
+		isExpired := s.clockMs-session.usedClockMs > sessionLifetimeMs
+		if isExpired {
 			s.expiredOpenIndex = max(s.expiredOpenIndex, session.openIndex)
-			s.resultBytes -= sumResultBytes(session.results...)
-			s.sessionsMutex.Lock()
-			delete(s.sessions, id)
-			s.sessionsMutex.Unlock()
+			s.resultBytes -= int(session.resultBytes)
 		}
+		return isExpired
+	})
+	if len(kept) < s.sessions.count {
+		s.sessions.replaceAll(kept)
 	}
 	s.keys.Expire(s.clockMs - min(s.clockMs, sessionLifetimeMs))
 }

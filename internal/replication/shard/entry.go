@@ -20,17 +20,12 @@ const (
 	minCompressedBytes = 1 << 10
 )
 
-// SessionID names one client's session with one shard.
-type SessionID [16]byte
-
-// Command is the replicated form of a rootdiffv1.ShardWrite, which documents the fields.
-type Command struct {
-	Session                                    SessionID
-	Sequence, AcknowledgedSequence, KnownIndex uint64
-	// IdempotencyKey is set only in entries of formats 1 to 3, for a single transaction.
-	IdempotencyKey []byte
-	Transactions   []byte
-}
+// The types of a client's write that are replicated.
+type (
+	SessionID = wire.SessionID
+	Command   = wire.Command
+	Result    = wire.CommandResult
+)
 
 // entryHeader precedes the commands of a log entry.
 type entryHeader struct {
@@ -47,27 +42,14 @@ type entryHeader struct {
 	holds  holdSet
 }
 
-const (
-	maxHeaderBytes          = 2 + 3*binary.MaxVarintLen64
-	maxCommandOverheadBytes = len(SessionID{}) + 5*binary.MaxVarintLen32
-)
+const maxHeaderBytes = 2 + 3*binary.MaxVarintLen64
 
-func (c *Command) getSize() int {
-	return maxCommandOverheadBytes + len(c.IdempotencyKey) + len(c.Transactions)
-}
-
-// bufferPool holds the uncompressed commands of entries that are being encoded.
+// bufferPool holds the compressed commands of entries that are being encoded.
 var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // encodeEntry compresses the commands where that pays. The leader does it once, and it shrinks the
 // log and the traffic of every replica.
-func encodeEntry(header entryHeader, writes []Write) []byte {
-	pooled := bufferPool.Get().(*[]byte)
-	defer bufferPool.Put(pooled)
-	commands := (*pooled)[:0]
-	for index := range writes {
-		commands = appendCommand(commands, &writes[index].Command)
-	}
+func encodeEntry(header entryHeader, commands []byte) []byte {
 	var flags byte
 	if header.publish {
 		flags |= flagPublish
@@ -82,24 +64,18 @@ func encodeEntry(header entryHeader, writes []Write) []byte {
 		flags |= flagHolds
 	}
 	if size := len(commands); size >= minCompressedBytes {
-		commands = slices.Grow(commands, minlz.MaxEncodedLen(size))
-		*pooled = commands
-		if compressed := minlz.TryEncode(commands[size:cap(commands)], commands, minlz.LevelSuperFast); compressed != nil && len(compressed) <= size-size/8 {
+		buffer := bufferPool.Get().(*[]byte)
+		defer bufferPool.Put(buffer)
+		*buffer = slices.Grow((*buffer)[:0], minlz.MaxEncodedLen(size))
+		if compressed := minlz.TryEncode((*buffer)[:cap(*buffer)], commands, minlz.LevelSuperFast); compressed != nil && len(compressed) <= size-size/8 {
 			commands, flags = compressed, flags|flagCompressed
 		}
-	} else {
-		*pooled = commands
 	}
 	data := append(make([]byte, 0, maxHeaderBytes+header.holds.getMaxSize()+len(commands)), header.version, flags)
 	if data = wire.AppendUvarints(data, header.clockMs, header.horizonMs); header.markMs > 0 {
 		data = wire.AppendUvarints(data, header.markMs)
 	}
 	return append(header.holds.appendTo(data, header.version), commands...)
-}
-
-func appendCommand(buffer []byte, command *Command) []byte {
-	buffer = wire.AppendUvarints(append(buffer, command.Session[:]...), command.Sequence, command.AcknowledgedSequence, command.KnownIndex)
-	return wire.AppendBytes(wire.AppendBytes(buffer, command.IdempotencyKey), command.Transactions)
 }
 
 func isPublishPoint(data []byte) bool { return len(data) < 2 || data[1]&flagPublish != 0 }
@@ -133,11 +109,8 @@ func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, 
 		decoder = wire.NewDecoder(decoded)
 	}
 	for decoder.Len() > 0 {
-		var command Command
-		copy(command.Session[:], decoder.ReadFixed(uint64(len(command.Session))))
-		command.Sequence, command.AcknowledgedSequence, command.KnownIndex = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
-		command.IdempotencyKey, command.Transactions = decoder.ReadBytes(), decoder.ReadBytes()
-		commands = append(commands, command)
+		commands = append(commands, Command{})
+		decoder.ReadCommand(&commands[len(commands)-1])
 	}
 	return header, commands, decoder.Err()
 }

@@ -15,8 +15,8 @@ import (
 type entryBatch struct {
 	entries  []decodedEntry
 	commands []Command
-	// extents is parallel to commands.
-	extents []commandExtent
+	// firstWrites has, for each command, the index of its first element of writes.
+	firstWrites []int
 	// writes has one element for each operation, in order.
 	writes []history.Write
 	// buffer holds the commands of the compressed entries.
@@ -30,8 +30,6 @@ type decodedEntry struct {
 	// operation holds the Transactions of an entry with isOperation, which has no element in commands.
 	operation []byte
 }
-
-type commandExtent struct{ firstWrite, transactionCount int }
 
 var entryBatchPool = sync.Pool{New: func() any { return new(entryBatch) }}
 
@@ -60,14 +58,13 @@ func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.Trans
 		}
 	}
 	for index := range b.commands {
-		extent := commandExtent{firstWrite: len(b.writes)}
-		for reader.Reset(b.commands[index].Transactions); reader.Next(); extent.transactionCount++ {
+		b.firstWrites = append(b.firstWrites, len(b.writes))
+		for reader.Reset(b.commands[index].Transactions); reader.Next(); {
 			for operationIndex := range reader.Operations {
 				operation := &reader.Operations[operationIndex]
 				b.writes = append(b.writes, history.Write{Key: operation.Key, Value: operation.Value, IsDelete: operation.Kind != wire.OperationPut})
 			}
 		}
-		b.extents = append(b.extents, extent)
 	}
 	return nil
 }
@@ -77,5 +74,5 @@ func (b *entryBatch) reset() {
 	clear(b.entries)
 	clear(b.commands)
 	clear(b.writes)
-	*b = entryBatch{b.entries[:0], b.commands[:0], b.extents[:0], b.writes[:0], b.buffer[:0]}
+	*b = entryBatch{b.entries[:0], b.commands[:0], b.firstWrites[:0], b.writes[:0], b.buffer[:0]}
 }

@@ -47,7 +47,7 @@ func TestFollowerThatAppliesEntriesTogetherReachesTheSameState(t *testing.T) {
 	require.NoError(t, follower.replica.Apply(entries))
 	require.InDelta(t, 100, len(leader.published), 3, "every third round publishes")
 	require.Equal(t, leader.published, follower.published)
-	require.Equal(t, leader.replica.sessions, follower.replica.sessions)
+	require.Equal(t, leader.replica.describeSessions(), follower.replica.describeSessions())
 }
 
 func TestOnlyTheLastWriteOfATransactionToAKeyCounts(t *testing.T) {

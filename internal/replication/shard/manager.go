@@ -153,11 +153,3 @@ func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
 
 // GetPendingBytes returns the size of the writes that are queued or proposed on this node.
 func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }
-
-func (m *Manager) recordCommit(writes []Write, latency time.Duration) {
-	transactionCount := 0
-	for index := range writes {
-		transactionCount += writes[index].TransactionCount
-	}
-	m.config.ObserveCommit(latency, transactionCount)
-}

@@ -15,11 +15,10 @@ func (r *Replica) executeOperationEntry(data []byte, own *proposal) error {
 	outcome, duration, err := r.executeOperationCommand(data)
 	switch {
 	case own != nil && err != nil:
-		failWrites(own.writes, r.proposer.newNotLeaderError(true))
+		own.failFrom(0, r.proposer.newNotLeaderError(true))
 	case own != nil:
-		write := &own.writes[0]
-		write.operation.outcome, write.operation.applyDuration = outcome, duration
-		write.Done(Result{Position: r.position}, nil)
+		own.operation.outcome, own.operation.applyDuration = outcome, duration
+		own.complete(0, Result{Position: r.position}, nil)
 	}
 	return err
 }

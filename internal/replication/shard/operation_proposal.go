@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -14,17 +13,23 @@ import (
 // operationWrite marks a Write whose Transactions are an encoded operation.Command, or are empty for a barrier.
 type operationWrite struct {
 	isBarrier bool
-	// The proposer sets proposedAt for a barrier, and the applier the other fields, before Write.Done is called.
+	// The proposer sets proposedAt for a barrier, and the applier the other fields, before AddResult is called.
 	proposedAt    time.Time
 	outcome       operation.Outcome
 	applyDuration time.Duration
 	done          chan *apierror.Error
 }
 
+// AddResult implements ResultReceiver.
+func (w *operationWrite) AddResult(_ uint64, _ Result, refusal *apierror.Error) { w.done <- refusal }
+
+// Prefetch implements ResultReceiver.
+func (*operationWrite) Prefetch() {}
+
 // newOperationWrite returns a barrier if command is nil.
-func newOperationWrite(command *operation.Command, keyCount int) Write {
+func newOperationWrite(command *operation.Command, keyCount int) *Write {
 	pending := &operationWrite{isBarrier: command == nil, done: make(chan *apierror.Error, 1)}
-	write := Write{TransactionCount: keyCount, operation: pending, Done: func(_ Result, refusal *apierror.Error) { pending.done <- refusal }}
+	write := &Write{TransactionCount: keyCount, operation: pending, Receiver: pending}
 	if command != nil {
 		write.Transactions = command.Encode()
 	}
@@ -48,13 +53,14 @@ func (p *proposer) endBarrier(barrier *operationWrite, next *Write) {
 	}
 	if isSameTerm && next != nil {
 		p.addPendingBytes(next.getSize())
-		p.queue = slices.Insert(p.queue, 0, *next)
+		p.queue.pushFront(next)
+		p.hasQueuedWrites.Store(true)
 	}
 	p.mutex.Unlock()
 	if isSameTerm {
 		p.replica.group.Wake()
 	} else if next != nil {
-		next.Done(Result{}, p.newNotLeaderError(false))
+		next.Receiver.AddResult(next.ID, Result{}, p.newNotLeaderError(false))
 	}
 }
 

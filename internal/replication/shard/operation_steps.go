@@ -51,7 +51,7 @@ func (r *Replica) GetOperation(ctx context.Context, request *OperationRequest) (
 func (r *Replica) ProposeOperation(ctx context.Context, request *OperationRequest) (operation.Outcome, error) {
 	return r.runStep(ctx, request, func() (operation.Outcome, time.Duration, error) {
 		write := newOperationWrite(&operation.Command{Header: request.Header, Changes: request.Records}, request.RecordCount)
-		r.Propose(write)
+		r.Propose(write, time.Now())
 		outcome, err := write.operation.wait()
 		return outcome, write.operation.applyDuration, err
 	})
@@ -119,7 +119,7 @@ func (r *Replica) proposePage(request *OperationRequest, page *selectedPage) (_ 
 	r.manager.pendingBytes.Add(pageBytes)
 	defer r.manager.pendingBytes.Add(-pageBytes)
 	barrier := newOperationWrite(nil, 0)
-	r.Propose(barrier)
+	r.Propose(barrier, time.Now())
 	if _, err := barrier.operation.wait(); err != nil {
 		refusal := *apierror.Convert(err)
 		refusal.MayApply = false
@@ -135,7 +135,7 @@ func (r *Replica) proposePage(request *OperationRequest, page *selectedPage) (_ 
 		command.Changes = wire.AppendChange(command.Changes, change)
 	}
 	step := newOperationWrite(&command, len(page.changes))
-	r.proposer.endBarrier(barrier.operation, &step)
+	r.proposer.endBarrier(barrier.operation, step)
 	writeDelay = time.Since(barrier.operation.proposedAt)
 	outcome, err := step.operation.wait()
 	return outcome, writeDelay + step.operation.applyDuration, err

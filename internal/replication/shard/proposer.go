@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -18,6 +19,8 @@ const (
 	// The pending bytes of a shard and of a node are those of writes that are queued or proposed.
 	maxShardPendingBytes = 32 << 20
 	maxNodePendingBytes  = 256 << 20
+	// maxUncheckedBytes is how much a shard's queue grows between two checks of the limits, which read state that other processors write.
+	maxUncheckedBytes = 8 << 10
 	// idleWakeInterval is how often an idle leader checks whether its clock must advance.
 	idleWakeInterval = 500 * time.Millisecond
 	// maxEarlyPublishCount is how many roots a shard may publish within the publish interval after it was idle.
@@ -36,44 +39,38 @@ func getPublishInterval(batchWindow time.Duration, isRequested bool) time.Durati
 	return max(batchWindow*5/2, minPublishInterval)
 }
 
-// Write is a validated Command and its completion.
-type Write struct {
-	Command
-	TransactionCount int
-	// IsWriteBack is true if every transaction has a depth above 0. Such writes are shed first.
-	IsWriteBack bool
-	// TokenName, unless empty, limits the sessions of the write's sender to a share of the shard's.
-	TokenName string
-	// Done is called once, with a result or a refusal. It must not block.
-	Done func(Result, *apierror.Error)
-
-	// operation is nil for a client's transactions.
-	operation *operationWrite
-}
-
 // proposal is a log entry of this leader that is not yet applied.
 type proposal struct {
-	writes     []Write
-	byteCount  int
+	draft
 	proposedAt time.Time
 	// stamp is the shard clock in the entry.
 	stamp          time.Duration
 	isPublishPoint bool
 }
 
+// writeIntake is the part of a proposer that every write changes.
+type writeIntake struct {
+	// hasQueuedWrites mirrors queue.
+	hasQueuedWrites atomic.Bool
+
+	mutex    sync.Mutex // Guards the fields below. Never held during a callback.
+	isLeader bool
+	// uncheckedBytes is the part of pendingBytes that the manager does not count yet.
+	pendingBytes, uncheckedBytes int
+	// queuedCommandCount counts the writes other than those of operations that have entered queue.
+	queuedCommandCount uint64
+	queue              writeQueue
+}
+
 // proposer queues writes on the leader and packs them into entries.
 type proposer struct {
+	writeIntake
 	replica            *Replica
 	hasSupersededRoots atomic.Bool
 
-	mutex        sync.Mutex // Guards the fields below. Never held during a callback.
-	isLeader     bool
-	queue        []Write
+	// writeIntake.mutex guards the fields below.
 	proposals    []*proposal
-	pendingBytes int
 	sessionQuota sessionQuota
-	// queuedCommandCount counts the writes other than those of operations that have entered queue.
-	queuedCommandCount uint64
 	// barrier is set from its proposal until endBarrier. Meanwhile no write leaves queue.
 	barrier *operationWrite
 
@@ -91,12 +88,6 @@ type proposer struct {
 	nextWriteAt time.Time
 }
 
-func failWrites(writes []Write, refusal *apierror.Error) {
-	for index := range writes {
-		writes[index].Done(Result{}, refusal)
-	}
-}
-
 func (p *proposer) newNotLeaderError(mayApply bool) *apierror.Error {
 	refusal := apierror.New(apierror.NotLeader, "this node does not lead shard %d", p.replica.shard)
 	refusal.Leader, refusal.MayApply = p.replica.group.GetStatus().Leader, mayApply
@@ -105,56 +96,83 @@ func (p *proposer) newNotLeaderError(mayApply bool) *apierror.Error {
 
 // addPendingBytes requires the mutex.
 func (p *proposer) addPendingBytes(byteCount int) {
-	p.pendingBytes += byteCount
-	p.replica.manager.pendingBytes.Add(int64(byteCount))
+	p.replica.manager.pendingBytes.Add(int64(byteCount + p.uncheckedBytes))
+	p.pendingBytes, p.uncheckedBytes = p.pendingBytes+byteCount, 0
 }
 
-// Propose queues write for the next entry, or refuses it. Writes are proposed in call order.
-func (r *Replica) Propose(write Write) {
-	isFirst, refusal := r.proposer.enqueueWrite(write)
+// HasQueuedWrites reports whether the replica has accepted a write for its next entry.
+func (r *Replica) HasQueuedWrites() bool { return r.proposer.hasQueuedWrites.Load() }
+
+// PrefetchQueue announces the proposal of a write with transactionBytes.
+func (r *Replica) PrefetchQueue(transactionBytes int) {
+	intake := &r.proposer.writeIntake
+	prefetch.Write(intake)
+	prefetch.Append(&intake.queue.last.commands, maxCommandOverheadBytes+transactionBytes)
+	prefetch.Append(&intake.queue.last.waiters, 1)
+}
+
+// Propose copies write, which arrived at now, into the next entry, or refuses it. Writes are proposed in call order.
+func (r *Replica) Propose(write *Write, now time.Time) {
+	isFirst, refusal := r.proposer.enqueueWrite(write, now)
 	if refusal != nil {
-		write.Done(Result{}, refusal)
+		write.Receiver.AddResult(write.ID, Result{}, refusal)
 	} else if isFirst {
 		r.group.Wake()
 	}
 }
 
-func (p *proposer) enqueueWrite(write Write) (isFirst bool, refusal *apierror.Error) {
-	shardLimit, nodeLimit, delayLimit := maxShardPendingBytes, int64(maxNodePendingBytes), admission.MaxWriteDelay
-	if write.IsWriteBack {
-		shardLimit, nodeLimit, delayLimit = shardLimit/4, nodeLimit/4, delayLimit/2
-	}
-	manager := p.replica.manager
+func (p *proposer) enqueueWrite(write *Write, now time.Time) (isFirst bool, refusal *apierror.Error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isLeader {
 		return false, p.newNotLeaderError(false)
 	}
-	if nodeBytes := manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
-		return false, apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
-			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
-	}
-	if delay := p.getWriteDuration(p.pendingBytes); delay > delayLimit {
-		return false, apierror.New(apierror.Overloaded, "shard %d has writes pending for the next %s, limit is %s, because its flushes or merges are behind",
-			p.replica.shard, delay.Round(time.Millisecond), delayLimit)
-	}
-	if len(p.proposals) > 0 {
-		if delay := time.Since(p.proposals[0].proposedAt); delay > delayLimit {
-			return false, apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
-		}
-	}
-	if write.TokenName != "" {
-		refusal = p.sessionQuota.admitSession(write.TokenName, write.Session, int(p.replica.sessionCount.Load()), time.Now())
-		if refusal != nil && !p.replica.hasSession(write.Session) { // It may have opened under another leader.
+	size, isFirst := write.getSize(), p.queue.isEmpty()
+	isCheckDue := isFirst || write.IsWriteBack || p.uncheckedBytes+size > maxUncheckedBytes
+	if isCheckDue {
+		if refusal := p.checkLimits(write, now); refusal != nil {
 			return false, refusal
 		}
 	}
-	p.addPendingBytes(write.getSize())
-	p.queue = append(p.queue, write)
+	if write.TokenName != "" {
+		refusal = p.sessionQuota.admitSession(write.TokenName, write.Session, int(p.replica.sessionCount.Load()), now)
+		if refusal != nil && !p.replica.sessions.contains(&write.Session) { // It may have opened under another leader.
+			return false, refusal
+		}
+	}
+	if isCheckDue {
+		p.addPendingBytes(size)
+		p.hasQueuedWrites.Store(true)
+	} else {
+		p.pendingBytes, p.uncheckedBytes = p.pendingBytes+size, p.uncheckedBytes+size
+	}
+	p.queue.pushBack(write)
 	if write.operation == nil {
 		p.queuedCommandCount++
 	}
-	return len(p.queue) == 1, nil
+	return isFirst, nil
+}
+
+// checkLimits returns overloaded if the shard or the node has too many pending writes to accept write.
+func (p *proposer) checkLimits(write *Write, now time.Time) *apierror.Error {
+	shardLimit, nodeLimit, delayLimit := maxShardPendingBytes, int64(maxNodePendingBytes), admission.MaxWriteDelay
+	if write.IsWriteBack {
+		shardLimit, nodeLimit, delayLimit = shardLimit/4, nodeLimit/4, delayLimit/2
+	}
+	if nodeBytes := p.replica.manager.pendingBytes.Load(); p.pendingBytes > shardLimit || nodeBytes > nodeLimit {
+		return apierror.New(apierror.Overloaded, "shard %d has %d pending bytes (limit %d) and its node %d (limit %d)",
+			p.replica.shard, p.pendingBytes, shardLimit, nodeBytes, nodeLimit)
+	}
+	if delay := p.getWriteDuration(p.pendingBytes); delay > delayLimit {
+		return apierror.New(apierror.Overloaded, "shard %d has writes pending for the next %s, limit is %s, because its flushes or merges are behind",
+			p.replica.shard, delay.Round(time.Millisecond), delayLimit)
+	}
+	if len(p.proposals) > 0 {
+		if delay := now.Sub(p.proposals[0].proposedAt); delay > delayLimit {
+			return apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
+		}
+	}
+	return nil
 }
 
 // requestPublish brings the next root forward for a reader that waits for it.
@@ -180,7 +198,8 @@ func (r *Replica) TakeProposal(now time.Time) (multiraft.Proposal, time.Duration
 		return multiraft.Proposal{}, wakeAfter
 	}
 	header.version = wire.LatestFormatVersion
-	return multiraft.Proposal{Data: encodeEntry(header, next.writes), Context: next}, wakeAfter
+	defer next.releaseCommands()
+	return multiraft.Proposal{Data: encodeEntry(header, next.commands), Context: next}, wakeAfter
 }
 
 // takeWrites decides the next entry: queued writes, a publish point after writes stopped, or a clock
@@ -194,8 +213,8 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if next, header, wakeAfter = p.takeTimeEntry(now); wakeAfter > 0 {
 		return next, header, wakeAfter
 	}
-	hasWrites := len(p.queue) > 0 && p.barrier == nil && !now.Before(p.nextWriteAt)
-	header.isOperation = hasWrites && p.queue[0].operation != nil
+	hasWrites := !p.queue.isEmpty() && p.barrier == nil && !now.Before(p.nextWriteAt)
+	header.isOperation = hasWrites && p.queue.getFirst().operation != nil
 	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow(), p.isPublishRequested)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites || header.isOperation
@@ -222,9 +241,9 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 		}
 	}
 	switch {
-	case len(p.queue) > 0 && p.barrier == nil && now.Before(p.nextWriteAt):
+	case !p.queue.isEmpty() && p.barrier == nil && now.Before(p.nextWriteAt):
 		wakeAfter = min(p.nextWriteAt.Sub(now), publishInterval)
-	case len(p.queue) > 0 && p.barrier == nil:
+	case !p.queue.isEmpty() && p.barrier == nil:
 		wakeAfter = multiraft.WakeAtOnce
 	case p.hasUnpublishedWrites:
 		wakeAfter = publishInterval - now.Sub(p.publishedAt)
@@ -236,20 +255,14 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 
 func (p *proposer) dequeueProposal(now time.Time, isPublishPoint, hasWrites bool) *proposal {
 	next := &proposal{proposedAt: now, stamp: p.clock.value, isPublishPoint: isPublishPoint}
-	writeCount := 0
-	for ; hasWrites && writeCount < len(p.queue); writeCount++ {
-		size := p.queue[writeCount].getSize()
-		if writeCount > 0 && (next.byteCount+size > maxEntryBytes || p.queue[0].operation != nil || p.queue[writeCount].operation != nil) {
-			break
-		}
-		next.byteCount += size
+	if hasWrites {
+		next.draft = p.queue.popFirst()
+		p.hasQueuedWrites.Store(!p.queue.isEmpty())
 	}
-	if hasWrites && p.queue[0].operation != nil && p.queue[0].operation.isBarrier {
-		p.barrier = p.queue[0].operation
+	if next.operation != nil && next.operation.isBarrier {
+		p.barrier = next.operation
 		p.barrier.proposedAt = now
 	}
-	next.writes = slices.Clone(p.queue[:writeCount])
-	p.queue = slices.Delete(p.queue, 0, writeCount)
 	p.proposals, p.proposedAt = append(p.proposals, next), now
 	return next
 }
@@ -270,7 +283,7 @@ func (p *proposer) claimProposal(committed *proposal) bool {
 	if committed.isPublishPoint {
 		p.clock.recordPublishPoint(now, p.proposals, retention)
 	}
-	p.replica.manager.recordCommit(committed.writes, now.Sub(committed.proposedAt))
+	p.replica.manager.config.ObserveCommit(now.Sub(committed.proposedAt), committed.transactionCount)
 	return true
 }
 
@@ -279,7 +292,8 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p := &r.proposer
 	p.mutex.Lock()
 	queue, proposals := p.queue, p.proposals
-	p.isLeader, p.queue, p.proposals, p.barrier = isLeader, nil, nil, nil
+	p.isLeader, p.queue, p.proposals, p.barrier = isLeader, writeQueue{}, nil, nil
+	p.hasQueuedWrites.Store(false)
 	p.addPendingBytes(-p.pendingBytes)
 	p.proposedAt = time.Now()
 	p.clock = leaderClock{value: time.Duration(r.clockMs) * time.Millisecond, updatedAt: p.proposedAt}
@@ -288,7 +302,10 @@ func (r *Replica) SetLeader(isLeader bool) {
 	p.mutex.Unlock()
 
 	for _, abandoned := range proposals {
-		failWrites(abandoned.writes, p.newNotLeaderError(true))
+		abandoned.failFrom(0, p.newNotLeaderError(true))
 	}
-	failWrites(queue, p.newNotLeaderError(false))
+	for !queue.isEmpty() {
+		queued := queue.popFirst()
+		queued.failFrom(0, p.newNotLeaderError(false))
+	}
 }

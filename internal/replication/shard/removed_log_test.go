@@ -43,7 +43,7 @@ func newRemovalFixture(t *testing.T, values ...string) *removalFixture {
 	var entries []multiraft.Entry
 	for index, value := range append(values, "unpublished") {
 		header := entryHeader{version: wire.LatestFormatVersion, publish: index < len(values), clockMs: f.replica.clockMs}
-		data := encodeEntry(header, []Write{{Command: newCommand(2, uint64(index)+1, newPut("k", value))}})
+		data := encodeEntry(header, wire.AppendCommand(nil, new(newCommand(2, uint64(index)+1, newPut("k", value)))))
 		entries = append(entries, multiraft.Entry{Term: 1, Index: f.index + 1, Data: data})
 		if header.publish {
 			f.applyProposal(multiraft.Proposal{Data: data})

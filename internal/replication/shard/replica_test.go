@@ -123,10 +123,28 @@ type completion struct {
 	refusal *apierror.Error
 }
 
-func (f *fixture) propose(command Command) *completion {
+func (c *completion) AddResult(_ uint64, result Result, refusal *apierror.Error) {
+	*c = completion{Result{Position: result.Position, Outcomes: bytes.Clone(result.Outcomes), OwnPositions: bytes.Clone(result.OwnPositions)}, refusal}
+}
+
+func (*completion) Prefetch() {}
+
+func (f *fixture) submit(write Write) *completion {
 	outcome := &completion{}
-	f.replica.Propose(Write{Command: command, Done: func(result Result, refusal *apierror.Error) { *outcome = completion{result, refusal} }})
+	write.Receiver = outcome
+	f.replica.Propose(&write, time.Now())
 	return outcome
+}
+
+func (f *fixture) propose(command Command) *completion { return f.submit(Write{Command: command}) }
+
+// describeSessions returns the sessions in a form that does not depend on their layout in memory.
+func (s *state) describeSessions() map[SessionID]string {
+	descriptions := map[SessionID]string{}
+	for _, session := range s.sessions.list() {
+		descriptions[session.id] = fmt.Sprint(session.openIndex, session.usedClockMs, session.lastSequence, session.results, session.resultCount, session.resultBytes)
+	}
+	return descriptions
 }
 
 func (f *fixture) execute(command Command) completion {
@@ -168,7 +186,7 @@ func TestExpiredSessionCannotApplyAgain(t *testing.T) {
 	f.execute(command)
 	f.now = f.now.Add(wire.SessionLifetime - time.Second)
 	f.execute(newCommand(2, 1, newPut("k", "second")))
-	require.Len(t, f.replica.sessions, 2)
+	require.Len(t, f.replica.sessions.list(), 2)
 	f.now = f.now.Add(2 * time.Minute)
 	refusal := f.execute(command).refusal
 	require.ErrorIs(t, refusal, apierror.SessionExpired)
@@ -318,9 +336,7 @@ func TestWriteBacksAreShedFirst(t *testing.T) {
 	for sequence := range uint64(9) {
 		f.propose(newCommand(1, sequence+1, newPut("k", string(make([]byte, wire.MaxValueBytes)))))
 	}
-	var refusal *apierror.Error
-	f.replica.Propose(Write{Command: newCommand(2, 1, newPut("k", "")), IsWriteBack: true, Done: func(_ Result, err *apierror.Error) { refusal = err }})
-	require.ErrorIs(t, refusal, apierror.Overloaded)
+	require.ErrorIs(t, f.submit(Write{Command: newCommand(2, 1, newPut("k", "")), IsWriteBack: true}).refusal, apierror.Overloaded)
 	require.Nil(t, f.propose(newCommand(3, 1, newPut("k", ""))).refusal)
 }
 
@@ -353,13 +369,18 @@ func TestLargeEntryIsCompressed(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	command := newCommand(1, 1, newPut("k", "v"))
-	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion1, publish: true, clockMs: 5}, []Write{{Command: command}}))
-	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion2}, slices.Repeat([]Write{{Command: command}}, 100)))
-	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, operations: operation.NewTable(), sessions: map[SessionID]*session{{1}: {results: []Result{{}}}}}).encode())
+	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion1, publish: true, clockMs: 5}, wire.AppendCommand(nil, &command)))
+	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion2}, slices.Repeat(wire.AppendCommand(nil, &command), 100)))
+	sessions := &sessionTable{}
+	sessions.insert(newSession(SessionID{1}, 0))
+	sessions.list()[0].addResult(&Result{})
+	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, operations: operation.NewTable(), sessions: sessions}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeState(data); err == nil {
 			again, err := decodeState(decoded.encode())
 			require.NoError(t, err)
+			require.Equal(t, decoded.describeSessions(), again.describeSessions())
+			again.sessions = decoded.sessions
 			require.Equal(t, decoded, again)
 		}
 		_, commands, _ := decodeEntry(data, new([]byte), nil)

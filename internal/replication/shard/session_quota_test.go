@@ -41,11 +41,11 @@ func TestSessionsOfAnEarlierLeaderContinueOnAFullShard(t *testing.T) {
 	for _, id := range []byte{1, 2} {
 		require.Nil(t, f.execute(newCommand(id, 1, newPut("key", "first"))).refusal)
 	}
-	proposeWithToken := func(command Command) (refusal *apierror.Error) {
+	proposeWithToken := func(command Command) *apierror.Error {
 		f.replica.sessionCount.Store(maxRecordCount)
-		f.replica.Propose(Write{Command: command, TokenName: "service", Done: func(_ Result, err *apierror.Error) { refusal = err }})
+		outcome := f.submit(Write{Command: command, TokenName: "service"})
 		f.commitAfter(minPublishInterval)
-		return refusal
+		return outcome.refusal
 	}
 	for _, id := range []byte{1, 2} {
 		require.Nil(t, proposeWithToken(newCommand(id, 2, newPut("key", "second"))))

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"fmt"
-	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/operation"
@@ -25,16 +23,12 @@ type state struct {
 	operations *operation.Table
 	timeline   timeline
 
-	sessions map[SessionID]*session
-	// sessionsMutex guards additions to sessions and deletions from it against hasSession.
-	sessionsMutex *sync.Mutex
+	sessions *sessionTable
 	// resultBytes is derived from the results of sessions.
 	resultBytes int
 	// expiredOpenIndex is the highest log index at which a session was opened that has since expired.
 	expiredOpenIndex uint64
-	// prefetchSum keeps the reads of prefetchSessions from being optimized away. It is not replicated.
-	prefetchSum uint64
-	keys        *idempotency.Table
+	keys             *idempotency.Table
 }
 
 func (s *state) appendResult(buffer []byte, result Result) []byte {
@@ -46,19 +40,19 @@ func (s *state) appendResult(buffer []byte, result Result) []byte {
 }
 
 func (s *state) readResult(decoder *wire.Decoder) Result {
-	result := Result{Position: decoder.ReadPosition(), Outcomes: bytes.Clone(decoder.ReadBytes())}
+	result := Result{Position: decoder.ReadPosition(), Outcomes: decoder.ReadBytes()}
 	if s.version >= wire.FormatVersion2 {
-		result.OwnPositions = append([]byte(nil), decoder.ReadBytes()...)
+		result.OwnPositions = decoder.ReadBytes()
 	}
 	return result
 }
 
 func (s *state) encode() []byte {
 	buffer := wire.AppendUvarints([]byte{s.version}, s.appliedIndex, s.position.Epoch, s.position.Generation,
-		s.clockMs, s.horizonMs, s.expiredOpenIndex, uint64(len(s.sessions)))
-	for id, session := range s.sessions {
-		buffer = wire.AppendUvarints(append(buffer, id[:]...), session.openIndex, session.usedClockMs, session.lastSequence, uint64(len(session.results)))
-		for _, result := range session.results {
+		s.clockMs, s.horizonMs, s.expiredOpenIndex, uint64(s.sessions.count))
+	for _, session := range s.sessions.list() {
+		buffer = wire.AppendUvarints(append(buffer, session.id[:]...), session.openIndex, session.usedClockMs, session.lastSequence, uint64(session.resultCount))
+		for _, result := range session.listResults {
 			buffer = s.appendResult(buffer, result)
 		}
 	}
@@ -87,7 +81,7 @@ func (s *state) encode() []byte {
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
 func decodeState(data []byte) (state, error) {
-	s := state{version: wire.FormatVersion1, sessions: map[SessionID]*session{}, sessionsMutex: new(sync.Mutex), keys: &idempotency.Table{},
+	s := state{version: wire.FormatVersion1, sessions: &sessionTable{}, keys: &idempotency.Table{},
 		operations: operation.NewTable()}
 	if len(data) == 0 {
 		return s, nil
@@ -103,13 +97,16 @@ func decodeState(data []byte) (state, error) {
 	s.appliedIndex, s.position = decoder.ReadUvarint(), decoder.ReadPosition()
 	s.clockMs, s.horizonMs, s.expiredOpenIndex = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	for count := decoder.ReadUvarint(); count > 0 && decoder.Err() == nil; count-- {
-		id := decoder.ReadID()
-		loaded := &session{openIndex: decoder.ReadUvarint(), usedClockMs: decoder.ReadUvarint(), lastSequence: decoder.ReadUvarint()}
+		loaded := newSession(decoder.ReadID(), decoder.ReadUvarint())
+		loaded.usedClockMs, loaded.lastSequence = decoder.ReadUvarint(), decoder.ReadUvarint()
 		for resultCount := decoder.ReadUvarint(); resultCount > 0 && decoder.Err() == nil; resultCount-- {
-			loaded.results = append(loaded.results, s.readResult(&decoder))
+			s.resultBytes += loaded.addResult(new(s.readResult(&decoder)))
 		}
-		s.sessions[id] = loaded
-		s.resultBytes += sumResultBytes(loaded.results...)
+		if s.sessions.find(&loaded.id) != nil {
+			decoder.Fail()
+		} else {
+			s.sessions.insert(loaded)
+		}
 	}
 	s.keys.DecodeRecords(&decoder)
 	if s.version >= wire.FormatVersion2 {
