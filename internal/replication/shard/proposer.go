@@ -210,6 +210,10 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	if !p.isLeader {
 		return nil, header, 0
 	}
+	if p.time.source != nil {
+		// After a stall, the round's time would date a write before its client sent it.
+		now = time.Now()
+	}
 	if next, header, wakeAfter = p.takeTimeEntry(now); wakeAfter > 0 {
 		return next, header, wakeAfter
 	}
