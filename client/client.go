@@ -97,7 +97,7 @@ func New(config Config) (*Client, error) {
 	}
 	options := []grpc.DialOption{grpc.WithIdleTimeout(idleConnectionTimeout)}
 	if config.TLS != nil {
-		options = append(options, grpc.WithTransportCredentials(rpc.NewClientCredentials(config.TLS)))
+		options = append(options, rpc.WithCredentials(rpc.NewClientCredentials(config.TLS)))
 	}
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))

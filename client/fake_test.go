@@ -118,7 +118,7 @@ func startFakeCluster(t testing.TB, shardCount int) *fakeCluster {
 func (f *fakeCluster) startNode(t testing.TB, id uint32) *fakeNode {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(rpc.NewServerOptions()...)}
+	node := &fakeNode{cluster: f, id: id, address: listener.Addr().String(), server: grpc.NewServer(append(rpc.NewServerOptions(), rpc.NewFramedServerOptions(nil, nil)...)...)}
 	rootdiffv1.RegisterReplicaServer(node.server, node)
 	rootdiffv1.RegisterPushServer(node.server, fakePushServer{node: node})
 	go func() { _ = node.server.Serve(listener) }()

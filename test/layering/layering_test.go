@@ -17,7 +17,7 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
 	"internal/protocol/apierror", "internal/base/batchhash", "internal/base/prefetch", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
-	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire",
+	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire", "internal/protocol/frame", "internal/base/recycle",
 }
 
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.

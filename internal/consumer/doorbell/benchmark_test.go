@@ -49,7 +49,7 @@ func BenchmarkFanOut(b *testing.B) {
 	defer node.relay.Close()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	server := grpc.NewServer(rpc.NewServerOptions()...)
+	server := grpc.NewServer(append(rpc.NewServerOptions(), rpc.NewFramedServerOptions(nil, nil)...)...)
 	rootdiffv1.RegisterReplicaServer(server, node)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()

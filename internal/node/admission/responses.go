@@ -24,10 +24,10 @@ func (b *Budget) TrackResponse(ctx context.Context, request any, _ *grpc.UnarySe
 }
 
 // NewResponseInterceptor counts every message of a stream until it is written, unless its method begins with peerPrefix.
-// A handler may pass the result of its own Account.TrackMessage. It must be the server's first stream interceptor.
+// A handler may pass the result of its own Account.TrackMessage. Only rpc.NewFramedServerOptions may precede it.
 func (b *Budget) NewResponseInterceptor(peerPrefix string) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if strings.HasPrefix(info.FullMethod, peerPrefix) {
+		if strings.HasPrefix(info.FullMethod, peerPrefix) || rpc.IsFramed(stream.Context()) {
 			return handler(service, stream)
 		}
 		return handler(service, trackedStream{stream, b.OpenAccount(stream.Context(), nil)})

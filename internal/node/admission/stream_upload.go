@@ -17,7 +17,7 @@ const maxUntrackedMessageBytes = StreamOverheadBytes
 // streams between nodes, whose methods begin with peerPrefix, are left alone: replication never yields.
 func (b *Budget) NewStreamUploadInterceptor(peerPrefix string) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-		if !info.IsClientStream || strings.HasPrefix(info.FullMethod, peerPrefix) {
+		if !info.IsClientStream || strings.HasPrefix(info.FullMethod, peerPrefix) || rpc.IsFramed(stream.Context()) {
 			return handler(service, stream)
 		}
 		// The responses have another account, so that reading them does not count as progress of an upload.
@@ -39,10 +39,15 @@ func (u streamUpload) BeginReceive(byteCount int) error {
 	if byteCount <= maxUntrackedMessageBytes {
 		return nil
 	}
+	return u.ReserveReceive(byteCount, byteCount)
+}
+
+// ReserveReceive is BeginReceive for a message of any size, with which its stream holds totalBytes.
+func (u streamUpload) ReserveReceive(byteCount, totalBytes int) error {
 	b := u.account.budget
 	b.mutex.Lock()
 	incompleteBytes, limitBytes := b.incompleteBytes, b.getCeilingBytes(Bulk)
-	if GetPriority(byteCount) == Bulk && incompleteBytes > limitBytes {
+	if GetPriority(totalBytes) == Bulk && incompleteBytes > limitBytes {
 		b.stats.RefusalCount++
 		b.mutex.Unlock()
 		return apierror.New(apierror.Overloaded, "the message needs %d bytes, and this node's incomplete messages hold %d; limit is %d", byteCount, incompleteBytes, limitBytes)
@@ -54,9 +59,12 @@ func (u streamUpload) BeginReceive(byteCount int) error {
 }
 
 func (u streamUpload) EndReceive(byteCount int) {
-	if byteCount <= maxUntrackedMessageBytes {
-		return
+	if byteCount > maxUntrackedMessageBytes {
+		u.ReleaseReceive(byteCount)
 	}
+}
+
+func (u streamUpload) ReleaseReceive(byteCount int) {
 	u.account.EndTransfer(byteCount)
 	b := u.account.budget
 	b.mutex.Lock()

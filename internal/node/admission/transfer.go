@@ -99,7 +99,7 @@ func (m *trackedMessage) HandleEncoding(byteCount int) {
 func (m *trackedMessage) HandleCancellation() { m.endTransfer() }
 
 func (m *trackedMessage) endTransfer() {
-	if !m.hasEnded.Swap(true) {
+	if m.heldBytes > 0 && !m.hasEnded.Swap(true) {
 		m.account.EndTransfer(m.heldBytes)
 	}
 }

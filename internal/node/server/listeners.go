@@ -84,15 +84,16 @@ func startListeners(n *node) (_ *listeners, err error) {
 		CheckHeaders: n.newHandshakeHandle(),
 	}
 
+	var transport credentials.TransportCredentials
+	if n.certificates != nil {
+		transport = credentials.NewTLS(n.certificates.NewServerConfig())
+		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
+	}
 	reserveUpload := n.budget.NewUploadHandle(rootdiffv1.Store_Put_FullMethodName, rootdiffv1.Store_Batch_FullMethodName)
 	trackStreams := grpc.ChainStreamInterceptor(n.budget.NewResponseInterceptor(auth.PeerMethodPrefix), n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
 	// trackStreams replaces SendMsg and RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
-	options := slices.Concat(rpc.NewServerOptions(), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(newConnectionHandle(limitedGRPC), reserveUpload), n.newStartupInterceptors())
+	options := slices.Concat(rpc.NewServerOptions(), rpc.NewFramedServerOptions(transport, n.budget.NewChannelAccounts(auth.PeerMethodPrefix)), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(newConnectionHandle(limitedGRPC), reserveUpload), n.newStartupInterceptors())
 	options = append(options, rpc.NewReceivePoolOption(n.budget.GetLimitBytes()))
-	if n.certificates != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(n.certificates.NewServerConfig())))
-		httpListener = tls.NewListener(httpListener, n.certificates.NewServerConfig())
-	}
 	l.grpc = grpc.NewServer(options...)
 	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	grpc_health_v1.RegisterHealthServer(n.budget.WrapRegistrar(l.grpc, maxHealthRequestBytes, auth.PeerMethodPrefix), l.health)

@@ -168,7 +168,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		if err != nil {
 			return newConfigError("%v", err)
 		}
-		n.dialOptions = append(n.dialOptions, grpc.WithTransportCredentials(n.certificates.NewPeerCredentials()))
+		n.dialOptions = append(n.dialOptions, rpc.WithCredentials(n.certificates.NewPeerCredentials()))
 		go n.runCertificateReloads(ctx, n.logger)
 	}
 	n.agent, err = placement.NewAgent(placement.Config{

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 )
 
 // Raw is an encoded message. Sending one does not copy it, so many streams can share it and it must
@@ -157,28 +159,44 @@ func joinBuffers(data mem.BufferSlice) []byte {
 func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	switch message := message.(type) {
 	case *Raw:
-		if data.Len() < minRecycledBytes {
-			*message = joinBuffers(data)
-		} else {
-			*message = TakeBuffer(data.Len())[:data.Len()]
-			data.CopyTo(*message)
-		}
-		return nil
-	case *EncodedRequest:
-		*message = joinBuffers(data)
+		*message = recycle.TakeBuffer(data.Len())[:data.Len()]
+		data.CopyTo(*message)
 		return nil
 	case *Borrowed:
 		message.buffer = data.MaterializeToBuffer(encodingPool)
 		message.Data = message.buffer.ReadOnlyData()
 		return nil
+	case MessageHandler:
+		buffer := data.MaterializeToBuffer(encodingPool)
+		defer buffer.Free()
+		return message(buffer.ReadOnlyData())
+	}
+	return c.decodeOwned(joinBuffers(data), message)
+}
+
+// decodeOwned takes ownership of encoded.
+func (c codec) decodeOwned(encoded []byte, message any) error {
+	switch message := message.(type) {
+	case *Raw:
+		*message = encoded
+	case *EncodedRequest:
+		*message = encoded
+	case *Borrowed:
+		message.Data = encoded
 	case proto.Message:
-		encoded := joinBuffers(data)
 		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
 			if _, err := c.estimateDecodedBytes(encoded, message); err != nil {
 				return err
 			}
 		}
 		return decodeMessage(encoded, message)
+	default:
+		return encoding.GetCodecV2(grpcproto.Name).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, message)
 	}
-	return encoding.GetCodecV2(grpcproto.Name).Unmarshal(data, message)
+	return nil
+}
+
+// DecodeRequest decodes a client's message, within the limit of nested messages. The fields of message may refer to encoded.
+func DecodeRequest(encoded []byte, message proto.Message) error {
+	return convertDecodeError(codec{maxNestedCount: maxNestedMessageCount}.decodeOwned(encoded, message))
 }

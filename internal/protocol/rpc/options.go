@@ -9,11 +9,13 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/frame"
 )
 
 const (
 	// MaxMessageBytes bounds one received message. Senders split by bytes well below it.
-	MaxMessageBytes = 16 << 20
+	MaxMessageBytes = frame.MaxMessageBytes
 	// WindowBytes is the fixed flow-control window of a stream. A fixed window avoids the pings of
 	// gRPC's bandwidth estimator, which double the packet count of a stream of small messages.
 	WindowBytes = 4 << 20

@@ -45,7 +45,7 @@ func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.
 	return connection, err
 }
 
-// NewPool returns a pool that dials with NewDialOptions followed by options. Set a dialer with WithDialer,
+// NewPool returns a pool that dials with NewFramedDialOptions and options. Set a dialer with WithDialer,
 // and share a limiter with WithDialLimiter.
 func NewPool(options ...grpc.DialOption) *Pool {
 	p := &Pool{dial: NewDialer(nil), redials: &DialLimiter{}, connections: map[string]*pooledConnection{}}
@@ -74,7 +74,7 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 		return connection.ClientConn, nil
 	}
 	connection := &pooledConnection{dial: p.redials.wrapDialer(p.dial)}
-	options := slices.Concat(NewDialOptions(), []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)
+	options := NewFramedDialOptions(slices.Concat([]grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)...)
 	var err error
 	connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {

@@ -17,7 +17,7 @@ type TrackedMessage interface {
 	GetMessage() any
 	// GetContext returns a context of the call that sends the message.
 	GetContext() context.Context
-	// HandleEncoding receives the memory that the encoding takes.
+	// HandleEncoding receives the memory that the encoding takes. It is skipped for a message that frames send at once.
 	HandleEncoding(byteCount int)
 	// HandleCancellation runs if the stream ended during the send. gRPC then discards the encoding, and
 	// HandleRelease may or may not follow.

@@ -91,7 +91,7 @@ func (c *liveCluster) startNode(id NodeID) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(c.t, err)
 	c.addresses.Store(id, listener.Addr().String())
-	server := grpc.NewServer(rpc.NewServerOptions()...)
+	server := grpc.NewServer(append(rpc.NewServerOptions(), rpc.NewFramedServerOptions(nil, nil)...)...)
 	peers.Register(server)
 	go func() { _ = server.Serve(listener) }()
 

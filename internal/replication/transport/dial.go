@@ -180,7 +180,7 @@ func (t *GRPC) dialPeer(ctx context.Context, to NodeID) (*peerConnection, error)
 		}
 		return socket, nil
 	})
-	channel, err := grpc.NewClient("passthrough:///"+address, slices.Concat(rpc.NewDialOptions(), t.config.DialOptions, []grpc.DialOption{takeSocket})...)
+	channel, err := grpc.NewClient("passthrough:///"+address, rpc.NewFramedDialOptions(append(slices.Clip(t.config.DialOptions), takeSocket)...)...)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}

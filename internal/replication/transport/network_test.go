@@ -139,7 +139,7 @@ func (node *testNode) start(t testing.TB, listener net.Listener, config Config, 
 	for _, adjust := range adjustments {
 		adjust(&config)
 	}
-	node.GRPC, node.server = NewGRPC(config), grpc.NewServer(rpc.NewServerOptions()...)
+	node.GRPC, node.server = NewGRPC(config), grpc.NewServer(append(rpc.NewServerOptions(), rpc.NewFramedServerOptions(nil, nil)...)...)
 	node.Register(node.server)
 	node.Start(handler)
 	go func() { _ = node.server.Serve(listener) }()

@@ -1,0 +1,97 @@
+package frame
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// maxBacklogBytes is reached only by the answers to a peer that sends and never reads.
+const maxBacklogBytes = 1 << 20
+
+var errBacklogFull = errors.New("the peer does not read the answers to its control frames")
+
+// socket is the lowest layer of a Connection, below TLS. From the first writeBatch on, Write never blocks: it keeps what the kernel
+// does not take as a backlog. Without a descriptor, as in the simulation, that is every byte.
+type socket struct {
+	net.Conn
+	// descriptor is nil unless Conn is a TCP socket of the operating system.
+	descriptor *descriptor
+
+	mutex       sync.Mutex // Guards the fields below.
+	backlog     []byte
+	isBuffering bool
+	// isHeld keeps Write from the descriptor, while a flush or a batch is under way.
+	isHeld bool
+}
+
+// SyscallConn lets the users of a TLS handshake find out whether the socket is closed.
+func (s *socket) SyscallConn() (syscall.RawConn, error) {
+	if inner, hasDescriptor := s.Conn.(syscall.Conn); hasDescriptor {
+		return inner.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	if !s.isBuffering {
+		s.mutex.Unlock()
+		return s.Conn.Write(data)
+	}
+	defer s.mutex.Unlock()
+	return len(data), s.writeLocked(data)
+}
+
+func (s *socket) writeLocked(data []byte) error {
+	if s.descriptor != nil && s.backlog == nil && !s.isHeld {
+		writtenBytes, err := s.descriptor.writeAvailable(data)
+		if err != nil || writtenBytes == len(data) {
+			return err
+		}
+		data = data[writtenBytes:]
+	}
+	if len(s.backlog) > maxBacklogBytes {
+		return errBacklogFull
+	}
+	s.backlog = append(ensureBuffer(s.backlog), data...)
+	return nil
+}
+
+// writeBatch writes data through transport, which is s or TLS on s, with one system call. It must not overlap with flushBacklog.
+func (s *socket) writeBatch(transport net.Conn, data []byte) (hasBacklog bool, err error) {
+	var records []byte
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isBuffering = true
+	if transport != net.Conn(s) {
+		s.isHeld = true
+		s.mutex.Unlock()
+		_, err = transport.Write(data)
+		s.mutex.Lock()
+		records, s.backlog, s.isHeld = s.backlog, nil, false
+		data = records
+	}
+	if err == nil {
+		err = s.writeLocked(data)
+	}
+	releaseBuffer(records)
+	return s.backlog != nil, err
+}
+
+// flushBacklog waits until the kernel has taken the backlog.
+func (s *socket) flushBacklog() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for s.backlog != nil && err == nil {
+		data := s.backlog
+		s.backlog, s.isHeld = nil, true
+		s.mutex.Unlock()
+		_, err = s.Conn.Write(data)
+		releaseBuffer(data)
+		s.mutex.Lock()
+		s.isHeld = false
+	}
+	return err
+}
