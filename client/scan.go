@@ -58,9 +58,18 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 		pageChanges = 0
 	}
 	s := &scanState{ctx: ctx, options: &options, shardCount: len(shards), bufferBytes: scanBufferBytes, pageChanges: uint32(pageChanges)}
+	var roots []ShardRoot
+	if !options.At.IsZero() {
+		if roots, err = cluster.resolveTime(ctx, options.At, shards); err != nil {
+			return err
+		}
+	}
 	scanners := make([]shardScanner, len(shards))
 	for index, shard := range shards {
 		scanners[index] = shardScanner{scanState: s, reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
+		if reader := &scanners[index].reader; roots != nil {
+			reader.toKind, reader.to = rootExact, wire.Root{Position: roots[index].Position, Hash: roots[index].Root}
+		}
 		scanners[index].startPage()
 	}
 	merger := make(scannerHeap, 0, len(scanners))

@@ -36,7 +36,7 @@ const (
 // Position orders the states of one shard: {Epoch, Generation uint64}. It never restarts.
 type Position = wire.Position
 
-// Change is the net change of one key between two roots: {Kind, Depth, Key, Value, OldValue}.
+// Change is the net change of one key between two roots: {Kind, Depth, IsExpired, Key, Value, OldValue}.
 type Change = wire.Change
 
 // ChangeKind says how a key differs between two roots.
@@ -117,6 +117,8 @@ type ScanOptions struct {
 	// Limit is the maximum record count; 0 means no limit.
 	Limit    uint64
 	KeysOnly bool
+	// At, unless zero, scans the roots that ListShardsAt returns for it.
+	At time.Time
 	// ReuseBytes is as in DiffOptions: a record is valid only until the next iteration.
 	ReuseBytes bool
 }

@@ -67,6 +67,10 @@ groups:
         expr: rootdiff_cluster_max_hold_usage_ratio > 0.75
         labels: {severity: page}
         annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
+      - alert: RootdiffTimeSetBack
+        expr: increase(rootdiff_time_set_backs_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Most clocks of a shard went back, so earlier times are no longer readable."}
       - alert: RootdiffDiskFilling
         expr: predict_linear(rootdiff_disk_free_bytes[1h], 6 * 3600) < rootdiff_disk_reserve_bytes
         for: 15m

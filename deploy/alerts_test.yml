@@ -16,6 +16,7 @@ tests:
       - {series: rootdiff_scrub_age_seconds, values: 0+60x130}
       - {series: rootdiff_scrub_period_seconds, values: 3600x130}
       - {series: rootdiff_diverged_replicas_total, values: 0x130}
+      - {series: rootdiff_time_set_backs_total, values: 0x19 1x110}
       - {series: rootdiff_cluster_max_unheld_consumer_lag_seconds, values: 0x9 70000x120}
       - {series: rootdiff_cluster_max_hold_usage_ratio, values: 0.7x9 0.8x120}
       - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
@@ -110,6 +111,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
+      - {alertname: RootdiffTimeSetBack, eval_time: 9m}
+      - alertname: RootdiffTimeSetBack
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Most clocks of a shard went back, so earlier times are no longer readable."}
       - {alertname: RootdiffDiskFilling, eval_time: 9m}
       - alertname: RootdiffDiskFilling
         eval_time: 2h

@@ -18,7 +18,7 @@ func init() { addCommand(newConsumerCommand) }
 func newConsumerCommand(global *globalFlags) *cobra.Command {
 	return addSubcommands(&cobra.Command{Use: "consumer", Short: "Inspect and manage named consumers"},
 		newConsumerListCommand(global), newConsumerHoldCommand(global), newConsumerReleaseCommand(global), newConsumerRemoveCommand(global),
-		newConsumerConfirmCommand(global))
+		newConsumerConfirmCommand(global), newConsumerSeekCommand(global))
 }
 
 func newConsumerListCommand(global *globalFlags) *cobra.Command {

@@ -29,7 +29,7 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 	var options exportFlags
 	command := &cobra.Command{
 		Use: "export [FILE]", Short: "Write all records to a JSON Lines or CSV file",
-		Long: "Write all records to FILE or standard output, by shard and then by key, each shard as of the start.\n\n" +
+		Long: "Write all records to FILE or standard output, by shard and then by key, each shard as of the start or --at.\n\n" +
 			"The data is in FILE.partial until it is complete. With FILE and -o json, the summary lists each shard's\n" +
 			"root for \"verify --roots\", and the cursor from which to follow it.",
 		Example: "  rootdiff export all.jsonl -o json > roots.json\n  rootdiff export parcels.csv --prefix parcels/ --resume\n  rootdiff export | gzip > all.jsonl.gz",
@@ -49,6 +49,7 @@ func newExportCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&options.prefixes, "prefix", nil, "only keys with this prefix; may be repeated")
 	flags.UintVar(&options.RecordsPerSecond, "rate", 0, "maximum records per second; 0 means no limit")
+	addTimeFlag(command, &options.At, "at", "export the state at this second")
 	flags.BoolVar(&options.resume, "resume", false, "continue an interrupted export to FILE, if there is one")
 	flags.BoolVar(&options.Overwrite, "force", false, "replace FILE if it exists")
 	addHexFlag(command)

@@ -18,9 +18,10 @@ func init() {
 
 func newGetCommand(global *globalFlags) *cobra.Command {
 	var isRaw, withProof bool
+	var atText string
 	command := &cobra.Command{
 		Use: "get KEY", Short: "Read a value",
-		Example: "  rootdiff get parcels/FW1\n  rootdiff get labels/FW1 --raw > label.pdf\n  rootdiff get parcels/FW1 --proof",
+		Example: "  rootdiff get parcels/FW1\n  rootdiff get labels/FW1 --raw > label.pdf\n  rootdiff get parcels/FW1 --proof\n  rootdiff get parcels/FW1 --at 10m",
 		Args:    cobra.ExactArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			parsed, err := command.parseArguments(arguments...)
@@ -35,7 +36,7 @@ func newGetCommand(global *globalFlags) *cobra.Command {
 				}
 				return err
 			}
-			record, err := command.client.Get(ctx, key)
+			record, err := command.getRecord(ctx, key, atText)
 			switch {
 			case err != nil:
 			case command.isJSON():
@@ -51,13 +52,27 @@ func newGetCommand(global *globalFlags) *cobra.Command {
 	}
 	command.Flags().BoolVar(&isRaw, "raw", false, "write exactly the value's bytes")
 	command.Flags().BoolVar(&withProof, "proof", false, "verify an inclusion or absence proof, and print it with its root as JSON")
+	addTimeFlag(command, &atText, "at", "read the value at this second")
+	command.MarkFlagsMutuallyExclusive("proof", "at")
 	addHexFlag(command)
 	return command
 }
 
+// getRecord reads the latest value if atText is empty.
+func (c *dataCommand) getRecord(ctx context.Context, key []byte, atText string) (client.Record, error) {
+	at, err := c.parseTime(ctx, atText)
+	switch {
+	case err != nil:
+		return client.Record{}, err
+	case at.IsZero():
+		return c.client.Get(ctx, key)
+	}
+	return c.client.GetAt(ctx, key, at)
+}
+
 func newScanCommand(global *globalFlags) *cobra.Command {
 	var options client.ScanOptions
-	var afterKey string
+	var afterKey, atText string
 	command := &cobra.Command{
 		Use: "scan [PREFIX]", Short: "List records in key order",
 		Example: "  rootdiff scan '{rotterdam}/' --limit 10\n  rootdiff scan parcels/ --keys-only -o json",
@@ -72,6 +87,9 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			options.Prefix, options.AfterKey = parsed[0], parsed[1]
+			if options.At, err = command.parseTime(ctx, atText); err != nil {
+				return err
+			}
 			encoder := bulkencode.RecordEncoder{Write: command.writeChunk, AppendRecord: func(buffer, key, value []byte) []byte {
 				switch {
 				case command.isJSON():
@@ -92,6 +110,7 @@ func newScanCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&afterKey, "after", "", "start after this key")
 	flags.Uint64Var(&options.Limit, "limit", 0, "maximum number of records; 0 means all")
 	flags.BoolVar(&options.KeysOnly, "keys-only", false, "leave out the values")
+	addTimeFlag(command, &atText, "at", "list the records at this second")
 	addHexFlag(command)
 	return command
 }

@@ -16,6 +16,7 @@ func listOperationCases() []grpcCase {
 	target := &v1.RevertTarget{OperationId: id, From: emptyRoot}
 	cases := []grpcCase{
 		{v1.Operations_GetOperation_FullMethodName, &v1.OperationRequest{OperationId: id}, slices.Concat(readers, writers)},
+		{v1.Operations_ReadPast_FullMethodName, &v1.OperationRequest{Query: &v1.PastQuery{Kind: v1.PastQuery_KIND_CLOCK}}, readers},
 		{v1.Operations_BeginOperation_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1}, writers},
 		{v1.Operations_BeginOperation_FullMethodName, &v1.OperationRequest{OperationId: undoID, RunId: 1, Reverts: target}, checkers},
 	}
@@ -24,6 +25,7 @@ func listOperationCases() []grpcCase {
 		records := wire.AppendChange(nil, wire.Change{Kind: wire.ChangeUpdate, Key: []byte("parcel/2")})
 		records = wire.AppendChange(records, wire.Change{Kind: wire.ChangeAdd, Key: []byte(s.key)})
 		cases = append(cases, []grpcCase{
+			{v1.Operations_ReadPast_FullMethodName, &v1.OperationRequest{Query: &v1.PastQuery{Kind: v1.PastQuery_KIND_VERSIONS, Key: []byte(s.key)}}, s.readers},
 			{v1.Operations_WriteStep_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1, Sequence: 1, Records: records}, s.writers},
 			{v1.Operations_DeletePrefixStep_FullMethodName, &v1.OperationRequest{OperationId: id, RunId: 1, Sequence: 1, Start: emptyRoot, Prefixes: filter},
 				s.checkers},

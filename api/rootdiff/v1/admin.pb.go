@@ -1790,6 +1790,121 @@ func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
+type SeekConsumerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Unset means every instance.
+	Instance *string `protobuf:"bytes,2,opt,name=instance,proto3,oneof" json:"instance,omitempty"`
+	// The cursors of Store.ListShards, for at least the shards of the group. Exactly one of cursors and to_start must be set.
+	Cursors []string `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Each shard starts with a snapshot.
+	ToStart       bool `protobuf:"varint,4,opt,name=to_start,json=toStart,proto3" json:"to_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeekConsumerRequest) Reset() {
+	*x = SeekConsumerRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeekConsumerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeekConsumerRequest) ProtoMessage() {}
+
+func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeekConsumerRequest.ProtoReflect.Descriptor instead.
+func (*SeekConsumerRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SeekConsumerRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SeekConsumerRequest) GetInstance() string {
+	if x != nil && x.Instance != nil {
+		return *x.Instance
+	}
+	return ""
+}
+
+func (x *SeekConsumerRequest) GetCursors() []string {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *SeekConsumerRequest) GetToStart() bool {
+	if x != nil {
+		return x.ToStart
+	}
+	return false
+}
+
+type SeekConsumerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Consumers     []*ConsumerStatus      `protobuf:"bytes,1,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeekConsumerResponse) Reset() {
+	*x = SeekConsumerResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeekConsumerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeekConsumerResponse) ProtoMessage() {}
+
+func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeekConsumerResponse.ProtoReflect.Descriptor instead.
+func (*SeekConsumerResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *SeekConsumerResponse) GetConsumers() []*ConsumerStatus {
+	if x != nil {
+		return x.Consumers
+	}
+	return nil
+}
+
 type RemoveConsumerRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1805,7 +1920,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1932,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1945,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -1870,7 +1985,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1997,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2010,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1921,7 +2036,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2048,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2061,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Token) GetName() string {
@@ -1996,7 +2111,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2123,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2136,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -2065,7 +2180,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2192,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2205,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2122,7 +2237,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2249,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2262,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListTokensResponse struct {
@@ -2159,7 +2274,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2286,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2299,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2203,7 +2318,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2330,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2343,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2255,7 +2370,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2382,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2395,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2321,7 +2436,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2448,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2461,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -2500,7 +2615,15 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\",\n" +
 	"\x16ReleaseConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x19\n" +
-	"\x17ReleaseConsumerResponse\"\x94\x01\n" +
+	"\x17ReleaseConsumerResponse\"\x8c\x01\n" +
+	"\x13SeekConsumerRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
+	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12\x18\n" +
+	"\acursors\x18\x03 \x03(\tR\acursors\x12\x19\n" +
+	"\bto_start\x18\x04 \x01(\bR\atoStartB\v\n" +
+	"\t_instance\"Q\n" +
+	"\x14SeekConsumerResponse\x129\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"\x94\x01\n" +
 	"\x15RemoveConsumerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\binstance\x18\x02 \x01(\tH\x00R\binstance\x88\x01\x01\x12!\n" +
@@ -2543,7 +2666,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x042\xf2\t\n" +
+	"\x12NODE_STATE_REMOVED\x10\x042\xc7\n" +
+	"\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2557,7 +2681,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12Y\n" +
 	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12S\n" +
 	"\fHoldConsumer\x12 .rootdiff.v1.HoldConsumerRequest\x1a!.rootdiff.v1.HoldConsumerResponse\x12\\\n" +
-	"\x0fReleaseConsumer\x12#.rootdiff.v1.ReleaseConsumerRequest\x1a$.rootdiff.v1.ReleaseConsumerResponse\x12P\n" +
+	"\x0fReleaseConsumer\x12#.rootdiff.v1.ReleaseConsumerRequest\x1a$.rootdiff.v1.ReleaseConsumerResponse\x12S\n" +
+	"\fSeekConsumer\x12 .rootdiff.v1.SeekConsumerRequest\x1a!.rootdiff.v1.SeekConsumerResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
@@ -2577,7 +2702,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
 	(*ClusterConfig)(nil),           // 1: rootdiff.v1.ClusterConfig
@@ -2606,17 +2731,19 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*HoldConsumerResponse)(nil),    // 24: rootdiff.v1.HoldConsumerResponse
 	(*ReleaseConsumerRequest)(nil),  // 25: rootdiff.v1.ReleaseConsumerRequest
 	(*ReleaseConsumerResponse)(nil), // 26: rootdiff.v1.ReleaseConsumerResponse
-	(*RemoveConsumerRequest)(nil),   // 27: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),  // 28: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                   // 29: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),      // 30: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 31: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 32: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 33: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 34: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 35: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),  // 36: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),          // 37: rootdiff.v1.BlockingMember
+	(*SeekConsumerRequest)(nil),     // 27: rootdiff.v1.SeekConsumerRequest
+	(*SeekConsumerResponse)(nil),    // 28: rootdiff.v1.SeekConsumerResponse
+	(*RemoveConsumerRequest)(nil),   // 29: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),  // 30: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                   // 31: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),      // 32: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 33: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 34: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 35: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 36: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 37: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),  // 38: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),          // 39: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -2627,50 +2754,53 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	4,  // 5: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	37, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	39, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
 	21, // 9: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
 	20, // 10: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
 	20, // 11: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 12: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	29, // 13: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	29, // 14: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 15: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 16: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 17: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 18: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 19: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 20: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 21: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 22: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 23: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	27, // 24: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	23, // 25: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	25, // 26: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	30, // 27: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	32, // 28: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	34, // 29: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	36, // 30: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	3,  // 31: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 32: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 33: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 34: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 35: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 36: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 37: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 38: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	22, // 39: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	28, // 40: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	24, // 41: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	26, // 42: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	31, // 43: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	33, // 44: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	35, // 45: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	35, // 46: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	31, // [31:47] is the sub-list for method output_type
-	15, // [15:31] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 12: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	20, // 13: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	31, // 14: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	31, // 15: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	2,  // 16: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	6,  // 17: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	8,  // 18: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	10, // 19: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	12, // 20: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	14, // 21: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	16, // 22: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	18, // 23: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	19, // 24: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	29, // 25: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	23, // 26: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	25, // 27: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	27, // 28: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
+	32, // 29: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	34, // 30: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	36, // 31: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	38, // 32: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	3,  // 33: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	7,  // 34: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	9,  // 35: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	11, // 36: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	13, // 37: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	15, // 38: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	17, // 39: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	1,  // 40: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	22, // 41: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	30, // 42: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	24, // 43: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	26, // 44: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	28, // 45: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	33, // 46: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	35, // 47: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	37, // 48: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	37, // 49: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	33, // [33:50] is the sub-list for method output_type
+	16, // [16:33] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -2680,13 +2810,14 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	}
 	file_api_rootdiff_v1_groups_proto_init()
 	file_api_rootdiff_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Admin_RemoveConsumer_FullMethodName  = "/rootdiff.v1.Admin/RemoveConsumer"
 	Admin_HoldConsumer_FullMethodName    = "/rootdiff.v1.Admin/HoldConsumer"
 	Admin_ReleaseConsumer_FullMethodName = "/rootdiff.v1.Admin/ReleaseConsumer"
+	Admin_SeekConsumer_FullMethodName    = "/rootdiff.v1.Admin/SeekConsumer"
 	Admin_CreateToken_FullMethodName     = "/rootdiff.v1.Admin/CreateToken"
 	Admin_ListTokens_FullMethodName      = "/rootdiff.v1.Admin/ListTokens"
 	Admin_RevokeToken_FullMethodName     = "/rootdiff.v1.Admin/RevokeToken"
@@ -66,6 +67,8 @@ type AdminClient interface {
 	// HoldConsumer keeps the roots of a listed consumer diffable past the retention period, or changes the limit.
 	HoldConsumer(ctx context.Context, in *HoldConsumerRequest, opts ...grpc.CallOption) (*HoldConsumerResponse, error)
 	ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRequest, opts ...grpc.CallOption) (*ReleaseConsumerResponse, error)
+	// SeekConsumer replaces the cursors that the cluster stores for a group. It fails with condition_failed unless the group has stopped.
+	SeekConsumer(ctx context.Context, in *SeekConsumerRequest, opts ...grpc.CallOption) (*SeekConsumerResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
@@ -202,6 +205,16 @@ func (c *adminClient) ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRe
 	return out, nil
 }
 
+func (c *adminClient) SeekConsumer(ctx context.Context, in *SeekConsumerRequest, opts ...grpc.CallOption) (*SeekConsumerResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SeekConsumerResponse)
+	err := c.cc.Invoke(ctx, Admin_SeekConsumer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateTokenResponse)
@@ -271,6 +284,8 @@ type AdminServer interface {
 	// HoldConsumer keeps the roots of a listed consumer diffable past the retention period, or changes the limit.
 	HoldConsumer(context.Context, *HoldConsumerRequest) (*HoldConsumerResponse, error)
 	ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error)
+	// SeekConsumer replaces the cursors that the cluster stores for a group. It fails with condition_failed unless the group has stopped.
+	SeekConsumer(context.Context, *SeekConsumerRequest) (*SeekConsumerResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
@@ -322,6 +337,9 @@ func (UnimplementedAdminServer) HoldConsumer(context.Context, *HoldConsumerReque
 }
 func (UnimplementedAdminServer) ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReleaseConsumer not implemented")
+}
+func (UnimplementedAdminServer) SeekConsumer(context.Context, *SeekConsumerRequest) (*SeekConsumerResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SeekConsumer not implemented")
 }
 func (UnimplementedAdminServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -572,6 +590,24 @@ func _Admin_ReleaseConsumer_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SeekConsumer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SeekConsumerRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SeekConsumer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SeekConsumer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SeekConsumer(ctx, req.(*SeekConsumerRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateTokenRequest)
 	if err := dec(in); err != nil {
@@ -698,6 +734,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReleaseConsumer",
 			Handler:    _Admin_ReleaseConsumer_Handler,
+		},
+		{
+			MethodName: "SeekConsumer",
+			Handler:    _Admin_SeekConsumer_Handler,
 		},
 		{
 			MethodName: "CreateToken",

@@ -29,6 +29,8 @@ const (
 	OperationMethod_OPERATION_METHOD_BEGIN         OperationMethod = 2
 	OperationMethod_OPERATION_METHOD_DELETE_PREFIX OperationMethod = 3
 	OperationMethod_OPERATION_METHOD_REVERT        OperationMethod = 4
+	// Only for the kinds CLOCK and ROOT.
+	OperationMethod_OPERATION_METHOD_READ_PAST OperationMethod = 5
 )
 
 // Enum value maps for OperationMethod.
@@ -39,6 +41,7 @@ var (
 		2: "OPERATION_METHOD_BEGIN",
 		3: "OPERATION_METHOD_DELETE_PREFIX",
 		4: "OPERATION_METHOD_REVERT",
+		5: "OPERATION_METHOD_READ_PAST",
 	}
 	OperationMethod_value = map[string]int32{
 		"OPERATION_METHOD_UNSPECIFIED":   0,
@@ -46,6 +49,7 @@ var (
 		"OPERATION_METHOD_BEGIN":         2,
 		"OPERATION_METHOD_DELETE_PREFIX": 3,
 		"OPERATION_METHOD_REVERT":        4,
+		"OPERATION_METHOD_READ_PAST":     5,
 	}
 )
 
@@ -74,6 +78,65 @@ func (x OperationMethod) Number() protoreflect.EnumNumber {
 // Deprecated: Use OperationMethod.Descriptor instead.
 func (OperationMethod) EnumDescriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{0}
+}
+
+type PastQuery_Kind int32
+
+const (
+	PastQuery_KIND_UNSPECIFIED PastQuery_Kind = 0
+	// The present time.
+	PastQuery_KIND_CLOCK PastQuery_Kind = 1
+	// The root at unix_seconds.
+	PastQuery_KIND_ROOT PastQuery_Kind = 2
+	// That root, and the value of key in it.
+	PastQuery_KIND_VALUE PastQuery_Kind = 3
+	// The next versions of key after the root after, or else after that at unix_seconds, or else all.
+	PastQuery_KIND_VERSIONS PastQuery_Kind = 4
+)
+
+// Enum value maps for PastQuery_Kind.
+var (
+	PastQuery_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_CLOCK",
+		2: "KIND_ROOT",
+		3: "KIND_VALUE",
+		4: "KIND_VERSIONS",
+	}
+	PastQuery_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_CLOCK":       1,
+		"KIND_ROOT":        2,
+		"KIND_VALUE":       3,
+		"KIND_VERSIONS":    4,
+	}
+)
+
+func (x PastQuery_Kind) Enum() *PastQuery_Kind {
+	p := new(PastQuery_Kind)
+	*p = x
+	return p
+}
+
+func (x PastQuery_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PastQuery_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_rootdiff_v1_operations_proto_enumTypes[1].Descriptor()
+}
+
+func (PastQuery_Kind) Type() protoreflect.EnumType {
+	return &file_api_rootdiff_v1_operations_proto_enumTypes[1]
+}
+
+func (x PastQuery_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PastQuery_Kind.Descriptor instead.
+func (PastQuery_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type OperationBatchRequest struct {
@@ -261,7 +324,8 @@ type OperationRequest struct {
 	AfterKey []byte   `protobuf:"bytes,11,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	MaxKeys  uint32   `protobuf:"varint,12,opt,name=max_keys,json=maxKeys,proto3" json:"max_keys,omitempty"`
 	// Returns the selected keys, and changes nothing. It needs no BeginOperation.
-	DryRun        bool `protobuf:"varint,13,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun        bool       `protobuf:"varint,13,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Query         *PastQuery `protobuf:"bytes,14,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +451,13 @@ func (x *OperationRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *OperationRequest) GetQuery() *PastQuery {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
 type OperationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -404,7 +475,8 @@ type OperationResponse struct {
 	// The after_key of the next step. It is empty after the last one.
 	LastKey []byte `protobuf:"bytes,9,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
 	// The keys that a dry run would change.
-	Keys          [][]byte `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys          [][]byte    `protobuf:"bytes,10,rep,name=keys,proto3" json:"keys,omitempty"`
+	Past          *PastResult `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +581,252 @@ func (x *OperationResponse) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *OperationResponse) GetPast() *PastResult {
+	if x != nil {
+		return x.Past
+	}
+	return nil
+}
+
+type PastQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          PastQuery_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.v1.PastQuery_Kind" json:"kind,omitempty"`
+	UnixSeconds   *int64                 `protobuf:"varint,2,opt,name=unix_seconds,json=unixSeconds,proto3,oneof" json:"unix_seconds,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	After         *Root                  `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastQuery) Reset() {
+	*x = PastQuery{}
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastQuery) ProtoMessage() {}
+
+func (x *PastQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastQuery.ProtoReflect.Descriptor instead.
+func (*PastQuery) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PastQuery) GetKind() PastQuery_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return PastQuery_KIND_UNSPECIFIED
+}
+
+func (x *PastQuery) GetUnixSeconds() int64 {
+	if x != nil && x.UnixSeconds != nil {
+		return *x.UnixSeconds
+	}
+	return 0
+}
+
+func (x *PastQuery) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *PastQuery) GetAfter() *Root {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+type PastResult struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ClockUnixMs int64                  `protobuf:"varint,1,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	// With KIND_VERSIONS: the next query's after. It is unset in the last result.
+	Root          *Root          `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	Leader        uint32         `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Value         []byte         `protobuf:"bytes,4,opt,name=value,proto3,oneof" json:"value,omitempty"`
+	Versions      []*PastVersion `protobuf:"bytes,5,rep,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastResult) Reset() {
+	*x = PastResult{}
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastResult) ProtoMessage() {}
+
+func (x *PastResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastResult.ProtoReflect.Descriptor instead.
+func (*PastResult) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PastResult) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
+func (x *PastResult) GetRoot() *Root {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
+func (x *PastResult) GetLeader() uint32 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *PastResult) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PastResult) GetVersions() []*PastVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+type PastVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in rootdiff.v1.Change.
+	Kind       uint32 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	Value      []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Depth      uint32 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	Expired    bool   `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	Epoch      uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// 0 if it is unknown.
+	UnixMs        int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastVersion) Reset() {
+	*x = PastVersion{}
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastVersion) ProtoMessage() {}
+
+func (x *PastVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_operations_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastVersion.ProtoReflect.Descriptor instead.
+func (*PastVersion) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_operations_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PastVersion) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *PastVersion) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PastVersion) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *PastVersion) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
+func (x *PastVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *PastVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *PastVersion) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 var File_api_rootdiff_v1_operations_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
@@ -522,7 +840,7 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\fRevertTarget\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12%\n" +
 	"\x04from\x18\x02 \x01(\v2\x11.rootdiff.v1.RootR\x04from\x12!\n" +
-	"\x02to\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x02to\"\xaa\x03\n" +
+	"\x02to\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x02to\"\xd8\x03\n" +
 	"\x10OperationRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x123\n" +
@@ -538,7 +856,8 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	" \x03(\fR\bprefixes\x12\x1b\n" +
 	"\tafter_key\x18\v \x01(\fR\bafterKey\x12\x19\n" +
 	"\bmax_keys\x18\f \x01(\rR\amaxKeys\x12\x17\n" +
-	"\adry_run\x18\r \x01(\bR\x06dryRun\"\xe3\x02\n" +
+	"\adry_run\x18\r \x01(\bR\x06dryRun\x12,\n" +
+	"\x05query\x18\x0e \x01(\v2\x16.rootdiff.v1.PastQueryR\x05query\"\x90\x03\n" +
 	"\x11OperationResponse\x12(\n" +
 	"\x05error\x18\x01 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vfence_index\x18\x02 \x01(\x04R\n" +
@@ -552,13 +871,47 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\x0ereverted_count\x18\b \x01(\x04R\rrevertedCount\x12\x19\n" +
 	"\blast_key\x18\t \x01(\fR\alastKey\x12\x12\n" +
 	"\x04keys\x18\n" +
-	" \x03(\fR\x04keys*\xaa\x01\n" +
+	" \x03(\fR\x04keys\x12+\n" +
+	"\x04past\x18\v \x01(\v2\x17.rootdiff.v1.PastResultR\x04past\"\x90\x02\n" +
+	"\tPastQuery\x12/\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1b.rootdiff.v1.PastQuery.KindR\x04kind\x12&\n" +
+	"\funix_seconds\x18\x02 \x01(\x03H\x00R\vunixSeconds\x88\x01\x01\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12'\n" +
+	"\x05after\x18\x04 \x01(\v2\x11.rootdiff.v1.RootR\x05after\"^\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_CLOCK\x10\x01\x12\r\n" +
+	"\tKIND_ROOT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"KIND_VALUE\x10\x03\x12\x11\n" +
+	"\rKIND_VERSIONS\x10\x04B\x0f\n" +
+	"\r_unix_seconds\"\xca\x01\n" +
+	"\n" +
+	"PastResult\x12\"\n" +
+	"\rclock_unix_ms\x18\x01 \x01(\x03R\vclockUnixMs\x12%\n" +
+	"\x04root\x18\x02 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
+	"\x06leader\x18\x03 \x01(\rR\x06leader\x12\x19\n" +
+	"\x05value\x18\x04 \x01(\fH\x00R\x05value\x88\x01\x01\x124\n" +
+	"\bversions\x18\x05 \x03(\v2\x18.rootdiff.v1.PastVersionR\bversionsB\b\n" +
+	"\x06_value\"\xb6\x01\n" +
+	"\vPastVersion\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12\x18\n" +
+	"\aexpired\x18\x04 \x01(\bR\aexpired\x12\x14\n" +
+	"\x05epoch\x18\x05 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\x04R\n" +
+	"generation\x12\x17\n" +
+	"\aunix_ms\x18\a \x01(\x03R\x06unixMs*\xca\x01\n" +
 	"\x0fOperationMethod\x12 \n" +
 	"\x1cOPERATION_METHOD_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_METHOD_GET\x10\x01\x12\x1a\n" +
 	"\x16OPERATION_METHOD_BEGIN\x10\x02\x12\"\n" +
 	"\x1eOPERATION_METHOD_DELETE_PREFIX\x10\x03\x12\x1b\n" +
-	"\x17OPERATION_METHOD_REVERT\x10\x042\xef\x03\n" +
+	"\x17OPERATION_METHOD_REVERT\x10\x04\x12\x1e\n" +
+	"\x1aOPERATION_METHOD_READ_PAST\x10\x052\xba\x04\n" +
 	"\n" +
 	"Operations\x12M\n" +
 	"\fGetOperation\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12O\n" +
@@ -566,7 +919,8 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\tWriteStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12Q\n" +
 	"\x10DeletePrefixStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12K\n" +
 	"\n" +
-	"RevertStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12U\n" +
+	"RevertStep\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12I\n" +
+	"\bReadPast\x12\x1d.rootdiff.v1.OperationRequest\x1a\x1e.rootdiff.v1.OperationResponse\x12U\n" +
 	"\n" +
 	"CallShards\x12\".rootdiff.v1.OperationBatchRequest\x1a#.rootdiff.v1.OperationBatchResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
@@ -582,44 +936,56 @@ func file_api_rootdiff_v1_operations_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_operations_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_rootdiff_v1_operations_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_rootdiff_v1_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_rootdiff_v1_operations_proto_goTypes = []any{
 	(OperationMethod)(0),           // 0: rootdiff.v1.OperationMethod
-	(*OperationBatchRequest)(nil),  // 1: rootdiff.v1.OperationBatchRequest
-	(*OperationBatchResponse)(nil), // 2: rootdiff.v1.OperationBatchResponse
-	(*RevertTarget)(nil),           // 3: rootdiff.v1.RevertTarget
-	(*OperationRequest)(nil),       // 4: rootdiff.v1.OperationRequest
-	(*OperationResponse)(nil),      // 5: rootdiff.v1.OperationResponse
-	(*Root)(nil),                   // 6: rootdiff.v1.Root
-	(*Error)(nil),                  // 7: rootdiff.v1.Error
+	(PastQuery_Kind)(0),            // 1: rootdiff.v1.PastQuery.Kind
+	(*OperationBatchRequest)(nil),  // 2: rootdiff.v1.OperationBatchRequest
+	(*OperationBatchResponse)(nil), // 3: rootdiff.v1.OperationBatchResponse
+	(*RevertTarget)(nil),           // 4: rootdiff.v1.RevertTarget
+	(*OperationRequest)(nil),       // 5: rootdiff.v1.OperationRequest
+	(*OperationResponse)(nil),      // 6: rootdiff.v1.OperationResponse
+	(*PastQuery)(nil),              // 7: rootdiff.v1.PastQuery
+	(*PastResult)(nil),             // 8: rootdiff.v1.PastResult
+	(*PastVersion)(nil),            // 9: rootdiff.v1.PastVersion
+	(*Root)(nil),                   // 10: rootdiff.v1.Root
+	(*Error)(nil),                  // 11: rootdiff.v1.Error
 }
 var file_api_rootdiff_v1_operations_proto_depIdxs = []int32{
 	0,  // 0: rootdiff.v1.OperationBatchRequest.method:type_name -> rootdiff.v1.OperationMethod
-	4,  // 1: rootdiff.v1.OperationBatchRequest.requests:type_name -> rootdiff.v1.OperationRequest
-	5,  // 2: rootdiff.v1.OperationBatchResponse.responses:type_name -> rootdiff.v1.OperationResponse
-	6,  // 3: rootdiff.v1.RevertTarget.from:type_name -> rootdiff.v1.Root
-	6,  // 4: rootdiff.v1.RevertTarget.to:type_name -> rootdiff.v1.Root
-	3,  // 5: rootdiff.v1.OperationRequest.reverts:type_name -> rootdiff.v1.RevertTarget
-	6,  // 6: rootdiff.v1.OperationRequest.start:type_name -> rootdiff.v1.Root
-	7,  // 7: rootdiff.v1.OperationResponse.error:type_name -> rootdiff.v1.Error
-	4,  // 8: rootdiff.v1.Operations.GetOperation:input_type -> rootdiff.v1.OperationRequest
-	4,  // 9: rootdiff.v1.Operations.BeginOperation:input_type -> rootdiff.v1.OperationRequest
-	4,  // 10: rootdiff.v1.Operations.WriteStep:input_type -> rootdiff.v1.OperationRequest
-	4,  // 11: rootdiff.v1.Operations.DeletePrefixStep:input_type -> rootdiff.v1.OperationRequest
-	4,  // 12: rootdiff.v1.Operations.RevertStep:input_type -> rootdiff.v1.OperationRequest
-	1,  // 13: rootdiff.v1.Operations.CallShards:input_type -> rootdiff.v1.OperationBatchRequest
-	5,  // 14: rootdiff.v1.Operations.GetOperation:output_type -> rootdiff.v1.OperationResponse
-	5,  // 15: rootdiff.v1.Operations.BeginOperation:output_type -> rootdiff.v1.OperationResponse
-	5,  // 16: rootdiff.v1.Operations.WriteStep:output_type -> rootdiff.v1.OperationResponse
-	5,  // 17: rootdiff.v1.Operations.DeletePrefixStep:output_type -> rootdiff.v1.OperationResponse
-	5,  // 18: rootdiff.v1.Operations.RevertStep:output_type -> rootdiff.v1.OperationResponse
-	2,  // 19: rootdiff.v1.Operations.CallShards:output_type -> rootdiff.v1.OperationBatchResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	5,  // 1: rootdiff.v1.OperationBatchRequest.requests:type_name -> rootdiff.v1.OperationRequest
+	6,  // 2: rootdiff.v1.OperationBatchResponse.responses:type_name -> rootdiff.v1.OperationResponse
+	10, // 3: rootdiff.v1.RevertTarget.from:type_name -> rootdiff.v1.Root
+	10, // 4: rootdiff.v1.RevertTarget.to:type_name -> rootdiff.v1.Root
+	4,  // 5: rootdiff.v1.OperationRequest.reverts:type_name -> rootdiff.v1.RevertTarget
+	10, // 6: rootdiff.v1.OperationRequest.start:type_name -> rootdiff.v1.Root
+	7,  // 7: rootdiff.v1.OperationRequest.query:type_name -> rootdiff.v1.PastQuery
+	11, // 8: rootdiff.v1.OperationResponse.error:type_name -> rootdiff.v1.Error
+	8,  // 9: rootdiff.v1.OperationResponse.past:type_name -> rootdiff.v1.PastResult
+	1,  // 10: rootdiff.v1.PastQuery.kind:type_name -> rootdiff.v1.PastQuery.Kind
+	10, // 11: rootdiff.v1.PastQuery.after:type_name -> rootdiff.v1.Root
+	10, // 12: rootdiff.v1.PastResult.root:type_name -> rootdiff.v1.Root
+	9,  // 13: rootdiff.v1.PastResult.versions:type_name -> rootdiff.v1.PastVersion
+	5,  // 14: rootdiff.v1.Operations.GetOperation:input_type -> rootdiff.v1.OperationRequest
+	5,  // 15: rootdiff.v1.Operations.BeginOperation:input_type -> rootdiff.v1.OperationRequest
+	5,  // 16: rootdiff.v1.Operations.WriteStep:input_type -> rootdiff.v1.OperationRequest
+	5,  // 17: rootdiff.v1.Operations.DeletePrefixStep:input_type -> rootdiff.v1.OperationRequest
+	5,  // 18: rootdiff.v1.Operations.RevertStep:input_type -> rootdiff.v1.OperationRequest
+	5,  // 19: rootdiff.v1.Operations.ReadPast:input_type -> rootdiff.v1.OperationRequest
+	2,  // 20: rootdiff.v1.Operations.CallShards:input_type -> rootdiff.v1.OperationBatchRequest
+	6,  // 21: rootdiff.v1.Operations.GetOperation:output_type -> rootdiff.v1.OperationResponse
+	6,  // 22: rootdiff.v1.Operations.BeginOperation:output_type -> rootdiff.v1.OperationResponse
+	6,  // 23: rootdiff.v1.Operations.WriteStep:output_type -> rootdiff.v1.OperationResponse
+	6,  // 24: rootdiff.v1.Operations.DeletePrefixStep:output_type -> rootdiff.v1.OperationResponse
+	6,  // 25: rootdiff.v1.Operations.RevertStep:output_type -> rootdiff.v1.OperationResponse
+	6,  // 26: rootdiff.v1.Operations.ReadPast:output_type -> rootdiff.v1.OperationResponse
+	3,  // 27: rootdiff.v1.Operations.CallShards:output_type -> rootdiff.v1.OperationBatchResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_operations_proto_init() }
@@ -628,13 +994,15 @@ func file_api_rootdiff_v1_operations_proto_init() {
 		return
 	}
 	file_api_rootdiff_v1_replica_proto_init()
+	file_api_rootdiff_v1_operations_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_rootdiff_v1_operations_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_operations_proto_rawDesc), len(file_api_rootdiff_v1_operations_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   5,
+			NumEnums:      2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	Operations_WriteStep_FullMethodName        = "/rootdiff.v1.Operations/WriteStep"
 	Operations_DeletePrefixStep_FullMethodName = "/rootdiff.v1.Operations/DeletePrefixStep"
 	Operations_RevertStep_FullMethodName       = "/rootdiff.v1.Operations/RevertStep"
+	Operations_ReadPast_FullMethodName         = "/rootdiff.v1.Operations/ReadPast"
 	Operations_CallShards_FullMethodName       = "/rootdiff.v1.Operations/CallShards"
 )
 
@@ -46,6 +47,8 @@ type OperationsClient interface {
 	DeletePrefixStep(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// RevertStep restores the next keys that reverts changed last.
 	RevertStep(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error)
+	// ReadPast answers the request's query, and changes nothing. It needs no other field but the shard.
+	ReadPast(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error)
 	// CallShards runs up to 64 requests of one method concurrently. A step among them selects at most 16 keys.
 	CallShards(ctx context.Context, in *OperationBatchRequest, opts ...grpc.CallOption) (*OperationBatchResponse, error)
 }
@@ -108,6 +111,16 @@ func (c *operationsClient) RevertStep(ctx context.Context, in *OperationRequest,
 	return out, nil
 }
 
+func (c *operationsClient) ReadPast(ctx context.Context, in *OperationRequest, opts ...grpc.CallOption) (*OperationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OperationResponse)
+	err := c.cc.Invoke(ctx, Operations_ReadPast_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *operationsClient) CallShards(ctx context.Context, in *OperationBatchRequest, opts ...grpc.CallOption) (*OperationBatchResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(OperationBatchResponse)
@@ -137,6 +150,8 @@ type OperationsServer interface {
 	DeletePrefixStep(context.Context, *OperationRequest) (*OperationResponse, error)
 	// RevertStep restores the next keys that reverts changed last.
 	RevertStep(context.Context, *OperationRequest) (*OperationResponse, error)
+	// ReadPast answers the request's query, and changes nothing. It needs no other field but the shard.
+	ReadPast(context.Context, *OperationRequest) (*OperationResponse, error)
 	// CallShards runs up to 64 requests of one method concurrently. A step among them selects at most 16 keys.
 	CallShards(context.Context, *OperationBatchRequest) (*OperationBatchResponse, error)
 	mustEmbedUnimplementedOperationsServer()
@@ -163,6 +178,9 @@ func (UnimplementedOperationsServer) DeletePrefixStep(context.Context, *Operatio
 }
 func (UnimplementedOperationsServer) RevertStep(context.Context, *OperationRequest) (*OperationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevertStep not implemented")
+}
+func (UnimplementedOperationsServer) ReadPast(context.Context, *OperationRequest) (*OperationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadPast not implemented")
 }
 func (UnimplementedOperationsServer) CallShards(context.Context, *OperationBatchRequest) (*OperationBatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CallShards not implemented")
@@ -278,6 +296,24 @@ func _Operations_RevertStep_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Operations_ReadPast_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OperationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OperationsServer).ReadPast(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Operations_ReadPast_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OperationsServer).ReadPast(ctx, req.(*OperationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Operations_CallShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OperationBatchRequest)
 	if err := dec(in); err != nil {
@@ -322,6 +358,10 @@ var Operations_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevertStep",
 			Handler:    _Operations_RevertStep_Handler,
+		},
+		{
+			MethodName: "ReadPast",
+			Handler:    _Operations_ReadPast_Handler,
 		},
 		{
 			MethodName: "CallShards",

@@ -123,7 +123,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Condition guards an operation. Unset means unconditional.
@@ -600,7 +600,10 @@ type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Also return an inclusion or absence proof. An absent key is then not an error.
-	WithProof     bool `protobuf:"varint,2,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	WithProof bool `protobuf:"varint,2,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	// Unless empty, reads the state at this whole second: an RFC 3339 time, or a duration ago such as "10m". A time before
+	// the retention period gets resnapshot, and a future one invalid_argument. It excludes with_proof.
+	At            string `protobuf:"bytes,3,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +650,13 @@ func (x *GetRequest) GetWithProof() bool {
 		return x.WithProof
 	}
 	return false
+}
+
+func (x *GetRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
 }
 
 type GetResponse struct {
@@ -731,8 +741,10 @@ type ScanRequest struct {
 	Prefix   []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	AfterKey []byte                 `protobuf:"bytes,2,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	// 0 means no limit.
-	Limit         uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	KeysOnly      bool   `protobuf:"varint,4,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	Limit    uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	KeysOnly bool   `protobuf:"varint,4,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// As in GetRequest.
+	At            string `protobuf:"bytes,10,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +807,161 @@ func (x *ScanRequest) GetKeysOnly() bool {
 	return false
 }
 
+func (x *ScanRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
+type HistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Unless empty, omits the versions from before this time, which has the form of GetRequest.at.
+	Since         string `protobuf:"bytes,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRequest) Reset() {
+	*x = HistoryRequest{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRequest) ProtoMessage() {}
+
+func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
+func (*HistoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HistoryRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HistoryRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+// KeyVersion is a key's state from one root on. A value that was replaced before the next root has no version.
+type KeyVersion struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Kind       Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.v1.Change_Kind" json:"kind,omitempty"`
+	Value      []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Generation uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// When the root was published, which is in the same second as the write. It is 0 for a value that was written before the
+	// retention period or before format version 4.
+	UnixMs        int64  `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Depth         uint32 `protobuf:"varint,6,opt,name=depth,proto3" json:"depth,omitempty"`
+	Expired       bool   `protobuf:"varint,7,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyVersion) Reset() {
+	*x = KeyVersion{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyVersion) ProtoMessage() {}
+
+func (x *KeyVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyVersion.ProtoReflect.Descriptor instead.
+func (*KeyVersion) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeyVersion) GetKind() Change_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Change_KIND_UNSPECIFIED
+}
+
+func (x *KeyVersion) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *KeyVersion) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeyVersion) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *KeyVersion) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *KeyVersion) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+func (x *KeyVersion) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -805,7 +972,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +984,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +997,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetKey() []byte {
@@ -856,7 +1023,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +1035,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +1048,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -902,7 +1069,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1081,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1094,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeyRange) GetAfterKey() []byte {
@@ -961,7 +1128,7 @@ type ReadRangesRequest struct {
 
 func (x *ReadRangesRequest) Reset() {
 	*x = ReadRangesRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1140,7 @@ func (x *ReadRangesRequest) String() string {
 func (*ReadRangesRequest) ProtoMessage() {}
 
 func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1153,7 @@ func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRangesRequest) GetShard() uint32 {
@@ -1035,7 +1202,7 @@ type RangeHash struct {
 
 func (x *RangeHash) Reset() {
 	*x = RangeHash{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1214,7 @@ func (x *RangeHash) String() string {
 func (*RangeHash) ProtoMessage() {}
 
 func (x *RangeHash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1227,7 @@ func (x *RangeHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHash.ProtoReflect.Descriptor instead.
 func (*RangeHash) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangeHash) GetRange() *KeyRange {
@@ -1091,7 +1258,7 @@ type ReadRangesResponse struct {
 
 func (x *ReadRangesResponse) Reset() {
 	*x = ReadRangesResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1270,7 @@ func (x *ReadRangesResponse) String() string {
 func (*ReadRangesResponse) ProtoMessage() {}
 
 func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1283,7 @@ func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadRangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadRangesResponse) GetRecords() []*Record {
@@ -1162,7 +1329,7 @@ type ShardRoot struct {
 
 func (x *ShardRoot) Reset() {
 	*x = ShardRoot{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1341,7 @@ func (x *ShardRoot) String() string {
 func (*ShardRoot) ProtoMessage() {}
 
 func (x *ShardRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1354,7 @@ func (x *ShardRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoot.ProtoReflect.Descriptor instead.
 func (*ShardRoot) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardRoot) GetShard() uint32 {
@@ -1235,14 +1402,16 @@ func (x *ShardRoot) GetLeader() uint32 {
 type ListShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty means all shards.
-	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// As in GetRequest.
+	At            string `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1423,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1436,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListShardsRequest) GetShards() []uint32 {
@@ -1277,16 +1446,25 @@ func (x *ListShardsRequest) GetShards() []uint32 {
 	return nil
 }
 
+func (x *ListShardsRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
+}
+
 type ListShardsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardRoot           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*ShardRoot           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// With at: the second of the roots, in RFC 3339.
+	Time          string `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1476,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1489,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardRoot {
@@ -1319,6 +1497,13 @@ func (x *ListShardsResponse) GetShards() []*ShardRoot {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ListShardsResponse) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
 }
 
 type LocateRequest struct {
@@ -1330,7 +1515,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1527,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1540,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocateRequest) GetKey() []byte {
@@ -1374,7 +1559,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1571,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1584,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocateResponse) GetShard() uint32 {
@@ -1421,7 +1606,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1618,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1631,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchRequest) GetShards() []uint32 {
@@ -1480,7 +1665,7 @@ type Doorbell struct {
 
 func (x *Doorbell) Reset() {
 	*x = Doorbell{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1677,7 @@ func (x *Doorbell) String() string {
 func (*Doorbell) ProtoMessage() {}
 
 func (x *Doorbell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1690,7 @@ func (x *Doorbell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doorbell.ProtoReflect.Descriptor instead.
 func (*Doorbell) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Doorbell) GetShard() uint32 {
@@ -1573,7 +1758,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1770,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1783,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Heartbeat) GetStaleShards() []uint32 {
@@ -1632,7 +1817,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1829,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1842,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchResponse) GetDoorbells() []*Doorbell {
@@ -1675,19 +1860,21 @@ func (x *WatchResponse) GetHeartbeat() *Heartbeat {
 }
 
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.v1.Change_Kind" json:"kind,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	OldValue      []byte                 `protobuf:"bytes,4,opt,name=old_value,json=oldValue,proto3" json:"old_value,omitempty"`
-	Depth         uint32                 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     Change_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.v1.Change_Kind" json:"kind,omitempty"`
+	Key      []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value    []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	OldValue []byte                 `protobuf:"bytes,4,opt,name=old_value,json=oldValue,proto3" json:"old_value,omitempty"`
+	Depth    uint32                 `protobuf:"varint,5,opt,name=depth,proto3" json:"depth,omitempty"`
+	// An expiry rule has made this delete.
+	Expired       bool `protobuf:"varint,6,opt,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1886,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1899,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -1750,6 +1937,13 @@ func (x *Change) GetDepth() uint32 {
 	return 0
 }
 
+func (x *Change) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 // ChangeColumns holds a list of changes with one field per attribute. Each repeated field has one element
 // per change. Change i has the key_lengths[i] bytes of keys that follow those of the earlier changes.
 type ChangeColumns struct {
@@ -1762,13 +1956,15 @@ type ChangeColumns struct {
 	OldValues       []byte                 `protobuf:"bytes,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
 	OldValueLengths []uint32               `protobuf:"varint,7,rep,packed,name=old_value_lengths,json=oldValueLengths,proto3" json:"old_value_lengths,omitempty"`
 	Depths          []uint32               `protobuf:"varint,8,rep,packed,name=depths,proto3" json:"depths,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unlike the other fields, this lists the indexes of the changes that have Change.expired.
+	ExpiredIndexes []uint32 `protobuf:"varint,9,rep,packed,name=expired_indexes,json=expiredIndexes,proto3" json:"expired_indexes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeColumns) Reset() {
 	*x = ChangeColumns{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1976,7 @@ func (x *ChangeColumns) String() string {
 func (*ChangeColumns) ProtoMessage() {}
 
 func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1989,7 @@ func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeColumns.ProtoReflect.Descriptor instead.
 func (*ChangeColumns) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeColumns) GetKinds() []Change_Kind {
@@ -1852,6 +2048,13 @@ func (x *ChangeColumns) GetDepths() []uint32 {
 	return nil
 }
 
+func (x *ChangeColumns) GetExpiredIndexes() []uint32 {
+	if x != nil {
+		return x.ExpiredIndexes
+	}
+	return nil
+}
+
 type DiffRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1872,7 +2075,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2087,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2100,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DiffRequest) GetShard() uint32 {
@@ -1964,7 +2167,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2179,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2192,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2064,7 +2267,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2279,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2292,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowRequest) GetShards() []uint32 {
@@ -2221,7 +2424,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2436,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2449,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeBatch) GetShard() uint32 {
@@ -2338,7 +2541,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2553,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2566,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FollowResponse) GetBatches() []*ChangeBatch {
@@ -2398,7 +2601,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2613,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2626,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Assignment) GetShards() []uint32 {
@@ -2486,24 +2689,41 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\achanged\x18\x04 \x01(\bR\achanged\"=\n" +
+	"\achanged\x18\x04 \x01(\bR\achanged\"M\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"with_proof\x18\x02 \x01(\bR\twithProof\"\x9a\x01\n" +
+	"with_proof\x18\x02 \x01(\bR\twithProof\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\tR\x02at\"\x9a\x01\n" +
 	"\vGetResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
 	"value_hash\x18\x02 \x01(\fR\tvalueHash\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\bR\x05found\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12*\n" +
-	"\x04root\x18\x05 \x01(\v2\x16.rootdiff.v1.ShardRootR\x04root\"u\n" +
+	"\x04root\x18\x05 \x01(\v2\x16.rootdiff.v1.ShardRootR\x04root\"\x85\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\tafter_key\x18\x02 \x01(\fR\bafterKey\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x1b\n" +
-	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\"0\n" +
+	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x0e\n" +
+	"\x02at\x18\n" +
+	" \x01(\tR\x02at\"8\n" +
+	"\x0eHistoryRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\tR\x05since\"\xcf\x01\n" +
+	"\n" +
+	"KeyVersion\x12,\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x18.rootdiff.v1.Change.KindR\x04kind\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\x12\x14\n" +
+	"\x05depth\x18\x06 \x01(\rR\x05depth\x12\x18\n" +
+	"\aexpired\x18\a \x01(\bR\aexpired\"0\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
@@ -2535,11 +2755,13 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"generation\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12\x16\n" +
 	"\x06cursor\x18\x05 \x01(\tR\x06cursor\x12\x16\n" +
-	"\x06leader\x18\x06 \x01(\rR\x06leader\"+\n" +
+	"\x06leader\x18\x06 \x01(\rR\x06leader\";\n" +
 	"\x11ListShardsRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"D\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x0e\n" +
+	"\x02at\x18\x02 \x01(\tR\x02at\"X\n" +
 	"\x12ListShardsResponse\x12.\n" +
-	"\x06shards\x18\x01 \x03(\v2\x16.rootdiff.v1.ShardRootR\x06shards\"!\n" +
+	"\x06shards\x18\x01 \x03(\v2\x16.rootdiff.v1.ShardRootR\x06shards\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\tR\x04time\"!\n" +
 	"\rLocateRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"&\n" +
 	"\x0eLocateResponse\x12\x14\n" +
@@ -2565,18 +2787,19 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\awarning\x18\x1e \x01(\tR\awarning\"z\n" +
 	"\rWatchResponse\x123\n" +
 	"\tdoorbells\x18\x01 \x03(\v2\x15.rootdiff.v1.DoorbellR\tdoorbells\x124\n" +
-	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\"\xdf\x01\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\"\xf9\x01\n" +
 	"\x06Change\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.rootdiff.v1.Change.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1b\n" +
 	"\told_value\x18\x04 \x01(\fR\boldValue\x12\x14\n" +
-	"\x05depth\x18\x05 \x01(\rR\x05depth\"L\n" +
+	"\x05depth\x18\x05 \x01(\rR\x05depth\x12\x18\n" +
+	"\aexpired\x18\x06 \x01(\bR\aexpired\"L\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bKIND_ADD\x10\x01\x12\x0f\n" +
 	"\vKIND_UPDATE\x10\x02\x12\x0f\n" +
-	"\vKIND_DELETE\x10\x03\"\x94\x02\n" +
+	"\vKIND_DELETE\x10\x03\"\xbd\x02\n" +
 	"\rChangeColumns\x12.\n" +
 	"\x05kinds\x18\x01 \x03(\x0e2\x18.rootdiff.v1.Change.KindR\x05kinds\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1f\n" +
@@ -2587,7 +2810,8 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"old_values\x18\x06 \x01(\fR\toldValues\x12*\n" +
 	"\x11old_value_lengths\x18\a \x03(\rR\x0foldValueLengths\x12\x16\n" +
-	"\x06depths\x18\b \x03(\rR\x06depths\"\xc0\x01\n" +
+	"\x06depths\x18\b \x03(\rR\x06depths\x12'\n" +
+	"\x0fexpired_indexes\x18\t \x03(\rR\x0eexpiredIndexes\"\xc0\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2645,12 +2869,13 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\tR\x06member2\xe7\x05\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member2\xaa\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +
 	"\x05Batch\x12\x19.rootdiff.v1.BatchRequest\x1a\x1a.rootdiff.v1.WriteResponse\x128\n" +
-	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12O\n" +
+	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12A\n" +
+	"\aHistory\x12\x1b.rootdiff.v1.HistoryRequest\x1a\x17.rootdiff.v1.KeyVersion0\x01\x12O\n" +
 	"\n" +
 	"ReadRanges\x12\x1e.rootdiff.v1.ReadRangesRequest\x1a\x1f.rootdiff.v1.ReadRangesResponse0\x01\x12=\n" +
 	"\x04Scan\x12\x18.rootdiff.v1.ScanRequest\x1a\x19.rootdiff.v1.ScanResponse0\x01\x12M\n" +
@@ -2674,7 +2899,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -2688,29 +2913,31 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*GetRequest)(nil),         // 9: rootdiff.v1.GetRequest
 	(*GetResponse)(nil),        // 10: rootdiff.v1.GetResponse
 	(*ScanRequest)(nil),        // 11: rootdiff.v1.ScanRequest
-	(*Record)(nil),             // 12: rootdiff.v1.Record
-	(*ScanResponse)(nil),       // 13: rootdiff.v1.ScanResponse
-	(*KeyRange)(nil),           // 14: rootdiff.v1.KeyRange
-	(*ReadRangesRequest)(nil),  // 15: rootdiff.v1.ReadRangesRequest
-	(*RangeHash)(nil),          // 16: rootdiff.v1.RangeHash
-	(*ReadRangesResponse)(nil), // 17: rootdiff.v1.ReadRangesResponse
-	(*ShardRoot)(nil),          // 18: rootdiff.v1.ShardRoot
-	(*ListShardsRequest)(nil),  // 19: rootdiff.v1.ListShardsRequest
-	(*ListShardsResponse)(nil), // 20: rootdiff.v1.ListShardsResponse
-	(*LocateRequest)(nil),      // 21: rootdiff.v1.LocateRequest
-	(*LocateResponse)(nil),     // 22: rootdiff.v1.LocateResponse
-	(*WatchRequest)(nil),       // 23: rootdiff.v1.WatchRequest
-	(*Doorbell)(nil),           // 24: rootdiff.v1.Doorbell
-	(*Heartbeat)(nil),          // 25: rootdiff.v1.Heartbeat
-	(*WatchResponse)(nil),      // 26: rootdiff.v1.WatchResponse
-	(*Change)(nil),             // 27: rootdiff.v1.Change
-	(*ChangeColumns)(nil),      // 28: rootdiff.v1.ChangeColumns
-	(*DiffRequest)(nil),        // 29: rootdiff.v1.DiffRequest
-	(*DiffResponse)(nil),       // 30: rootdiff.v1.DiffResponse
-	(*FollowRequest)(nil),      // 31: rootdiff.v1.FollowRequest
-	(*ChangeBatch)(nil),        // 32: rootdiff.v1.ChangeBatch
-	(*FollowResponse)(nil),     // 33: rootdiff.v1.FollowResponse
-	(*Assignment)(nil),         // 34: rootdiff.v1.Assignment
+	(*HistoryRequest)(nil),     // 12: rootdiff.v1.HistoryRequest
+	(*KeyVersion)(nil),         // 13: rootdiff.v1.KeyVersion
+	(*Record)(nil),             // 14: rootdiff.v1.Record
+	(*ScanResponse)(nil),       // 15: rootdiff.v1.ScanResponse
+	(*KeyRange)(nil),           // 16: rootdiff.v1.KeyRange
+	(*ReadRangesRequest)(nil),  // 17: rootdiff.v1.ReadRangesRequest
+	(*RangeHash)(nil),          // 18: rootdiff.v1.RangeHash
+	(*ReadRangesResponse)(nil), // 19: rootdiff.v1.ReadRangesResponse
+	(*ShardRoot)(nil),          // 20: rootdiff.v1.ShardRoot
+	(*ListShardsRequest)(nil),  // 21: rootdiff.v1.ListShardsRequest
+	(*ListShardsResponse)(nil), // 22: rootdiff.v1.ListShardsResponse
+	(*LocateRequest)(nil),      // 23: rootdiff.v1.LocateRequest
+	(*LocateResponse)(nil),     // 24: rootdiff.v1.LocateResponse
+	(*WatchRequest)(nil),       // 25: rootdiff.v1.WatchRequest
+	(*Doorbell)(nil),           // 26: rootdiff.v1.Doorbell
+	(*Heartbeat)(nil),          // 27: rootdiff.v1.Heartbeat
+	(*WatchResponse)(nil),      // 28: rootdiff.v1.WatchResponse
+	(*Change)(nil),             // 29: rootdiff.v1.Change
+	(*ChangeColumns)(nil),      // 30: rootdiff.v1.ChangeColumns
+	(*DiffRequest)(nil),        // 31: rootdiff.v1.DiffRequest
+	(*DiffResponse)(nil),       // 32: rootdiff.v1.DiffResponse
+	(*FollowRequest)(nil),      // 33: rootdiff.v1.FollowRequest
+	(*ChangeBatch)(nil),        // 34: rootdiff.v1.ChangeBatch
+	(*FollowResponse)(nil),     // 35: rootdiff.v1.FollowResponse
+	(*Assignment)(nil),         // 36: rootdiff.v1.Assignment
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -2721,52 +2948,55 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 5: rootdiff.v1.Operation.condition:type_name -> rootdiff.v1.Condition
 	6,  // 6: rootdiff.v1.BatchRequest.operations:type_name -> rootdiff.v1.Operation
 	3,  // 7: rootdiff.v1.BatchRequest.options:type_name -> rootdiff.v1.WriteOptions
-	18, // 8: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
-	12, // 9: rootdiff.v1.ScanResponse.records:type_name -> rootdiff.v1.Record
-	14, // 10: rootdiff.v1.ReadRangesRequest.ranges:type_name -> rootdiff.v1.KeyRange
-	14, // 11: rootdiff.v1.RangeHash.range:type_name -> rootdiff.v1.KeyRange
-	12, // 12: rootdiff.v1.ReadRangesResponse.records:type_name -> rootdiff.v1.Record
-	16, // 13: rootdiff.v1.ReadRangesResponse.hashes:type_name -> rootdiff.v1.RangeHash
-	18, // 14: rootdiff.v1.ReadRangesResponse.root:type_name -> rootdiff.v1.ShardRoot
-	18, // 15: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
-	24, // 16: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
-	25, // 17: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	1,  // 18: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
-	1,  // 19: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
-	27, // 20: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
-	28, // 21: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	27, // 22: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
-	28, // 23: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	32, // 24: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
-	25, // 25: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	34, // 26: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
-	4,  // 27: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 28: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 29: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 30: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	15, // 31: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
-	11, // 32: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	19, // 33: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	21, // 34: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	23, // 35: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	29, // 36: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	31, // 37: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	8,  // 38: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 39: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 40: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 41: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	17, // 42: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
-	13, // 43: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	20, // 44: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	22, // 45: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	26, // 46: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	30, // 47: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	33, // 48: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	38, // [38:49] is the sub-list for method output_type
-	27, // [27:38] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 8: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
+	1,  // 9: rootdiff.v1.KeyVersion.kind:type_name -> rootdiff.v1.Change.Kind
+	14, // 10: rootdiff.v1.ScanResponse.records:type_name -> rootdiff.v1.Record
+	16, // 11: rootdiff.v1.ReadRangesRequest.ranges:type_name -> rootdiff.v1.KeyRange
+	16, // 12: rootdiff.v1.RangeHash.range:type_name -> rootdiff.v1.KeyRange
+	14, // 13: rootdiff.v1.ReadRangesResponse.records:type_name -> rootdiff.v1.Record
+	18, // 14: rootdiff.v1.ReadRangesResponse.hashes:type_name -> rootdiff.v1.RangeHash
+	20, // 15: rootdiff.v1.ReadRangesResponse.root:type_name -> rootdiff.v1.ShardRoot
+	20, // 16: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
+	26, // 17: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
+	27, // 18: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	1,  // 19: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
+	1,  // 20: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
+	29, // 21: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
+	30, // 22: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	29, // 23: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
+	30, // 24: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	34, // 25: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	27, // 26: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	36, // 27: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
+	4,  // 28: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 29: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 30: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 31: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	12, // 32: rootdiff.v1.Store.History:input_type -> rootdiff.v1.HistoryRequest
+	17, // 33: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
+	11, // 34: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	21, // 35: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	23, // 36: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	25, // 37: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	31, // 38: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	33, // 39: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	8,  // 40: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 41: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 42: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	10, // 43: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	13, // 44: rootdiff.v1.Store.History:output_type -> rootdiff.v1.KeyVersion
+	19, // 45: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
+	15, // 46: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	22, // 47: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	24, // 48: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	28, // 49: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	32, // 50: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	35, // 51: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	40, // [40:52] is the sub-list for method output_type
+	28, // [28:40] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -2785,7 +3015,7 @@ func file_api_rootdiff_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

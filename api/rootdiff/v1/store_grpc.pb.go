@@ -23,6 +23,7 @@ const (
 	Store_Delete_FullMethodName     = "/rootdiff.v1.Store/Delete"
 	Store_Batch_FullMethodName      = "/rootdiff.v1.Store/Batch"
 	Store_Get_FullMethodName        = "/rootdiff.v1.Store/Get"
+	Store_History_FullMethodName    = "/rootdiff.v1.Store/History"
 	Store_ReadRanges_FullMethodName = "/rootdiff.v1.Store/ReadRanges"
 	Store_Scan_FullMethodName       = "/rootdiff.v1.Store/Scan"
 	Store_ListShards_FullMethodName = "/rootdiff.v1.Store/ListShards"
@@ -45,6 +46,8 @@ type StoreClient interface {
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Get is linearizable.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// History streams the retained versions of a key, oldest first.
+	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyVersion], error)
 	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
 	// how to repair a copy with it.
 	ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRangesResponse], error)
@@ -109,9 +112,28 @@ func (c *storeClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *storeClient) History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyVersion], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[0], Store_History_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[HistoryRequest, KeyVersion]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_HistoryClient = grpc.ServerStreamingClient[KeyVersion]
+
 func (c *storeClient) ReadRanges(ctx context.Context, in *ReadRangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRangesResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[0], Store_ReadRanges_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_ReadRanges_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +152,7 @@ type Store_ReadRangesClient = grpc.ServerStreamingClient[ReadRangesResponse]
 
 func (c *storeClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ScanResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[1], Store_Scan_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Scan_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +191,7 @@ func (c *storeClient) Locate(ctx context.Context, in *LocateRequest, opts ...grp
 
 func (c *storeClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[2], Store_Watch_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Watch_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -188,7 +210,7 @@ type Store_WatchClient = grpc.ServerStreamingClient[WatchResponse]
 
 func (c *storeClient) Diff(ctx context.Context, in *DiffRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiffResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[3], Store_Diff_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Diff_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -207,7 +229,7 @@ type Store_DiffClient = grpc.ServerStreamingClient[DiffResponse]
 
 func (c *storeClient) Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[4], Store_Follow_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Store_ServiceDesc.Streams[5], Store_Follow_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -237,6 +259,8 @@ type StoreServer interface {
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
 	// Get is linearizable.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// History streams the retained versions of a key, oldest first.
+	History(*HistoryRequest, grpc.ServerStreamingServer[KeyVersion]) error
 	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
 	// how to repair a copy with it.
 	ReadRanges(*ReadRangesRequest, grpc.ServerStreamingServer[ReadRangesResponse]) error
@@ -272,6 +296,9 @@ func (UnimplementedStoreServer) Batch(context.Context, *BatchRequest) (*WriteRes
 }
 func (UnimplementedStoreServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedStoreServer) History(*HistoryRequest, grpc.ServerStreamingServer[KeyVersion]) error {
+	return status.Error(codes.Unimplemented, "method History not implemented")
 }
 func (UnimplementedStoreServer) ReadRanges(*ReadRangesRequest, grpc.ServerStreamingServer[ReadRangesResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadRanges not implemented")
@@ -386,6 +413,17 @@ func _Store_Get_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Store_History_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(HistoryRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(StoreServer).History(m, &grpc.GenericServerStream[HistoryRequest, KeyVersion]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Store_HistoryServer = grpc.ServerStreamingServer[KeyVersion]
 
 func _Store_ReadRanges_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadRangesRequest)
@@ -511,6 +549,11 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "History",
+			Handler:       _Store_History_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "ReadRanges",
 			Handler:       _Store_ReadRanges_Handler,

@@ -99,11 +99,14 @@ func (s storeServer) Get(ctx context.Context, request *rootdiffv1.GetRequest) (*
 	account := s.gateway.budget.OpenAccount(ctx, nil)
 	defer account.Close()
 	if !request.WithProof {
-		record, err := s.gateway.getRecord(ctx, account, request.Key)
+		record, err := s.gateway.getRecord(ctx, account, request.Key, request.At)
 		if err != nil {
 			return nil, convertError(err)
 		}
 		return &rootdiffv1.GetResponse{Value: record.Value, ValueHash: record.ValueHash[:], Found: true}, nil
+	}
+	if request.At != "" {
+		return nil, errProofAtTime
 	}
 	record, err := s.gateway.getProvenRecord(ctx, account, request.Key)
 	if err != nil {
@@ -124,11 +127,14 @@ func convertShardRoot(root client.ShardRoot) *rootdiffv1.ShardRoot {
 }
 
 func (s storeServer) ListShards(ctx context.Context, request *rootdiffv1.ListShardsRequest) (*rootdiffv1.ListShardsResponse, error) {
-	roots, err := s.gateway.listShards(ctx, request.Shards)
+	roots, at, err := s.gateway.listShards(ctx, request.Shards, request.At)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	response := &rootdiffv1.ListShardsResponse{}
+	if !at.IsZero() {
+		response.Time = at.Format(time.RFC3339)
+	}
 	for _, root := range roots {
 		response.Shards = append(response.Shards, convertShardRoot(root))
 	}

@@ -51,7 +51,7 @@ func appendChangeMessages(buffer []byte, number protowire.Number, changes []clie
 	var message rootdiffv1.Change
 	for index := range changes {
 		change := &changes[index]
-		message.Kind, message.Depth = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth)
+		message.Kind, message.Depth, message.Expired = rootdiffv1.Change_Kind(change.Kind), uint32(change.Depth), change.IsExpired
 		message.Key, message.Value, message.OldValue = change.Key, change.Value, change.OldValue
 		buffer = rpc.AppendField(buffer, number, &message)
 	}
@@ -66,13 +66,16 @@ func appendColumns(buffer []byte, number protowire.Number, changes []client.Chan
 	c := columnsPool.Get().(*rootdiffv1.ChangeColumns)
 	defer columnsPool.Put(c)
 	c.Keys, c.Values, c.OldValues, c.Kinds, c.Depths = c.Keys[:0], c.Values[:0], c.OldValues[:0], c.Kinds[:0], c.Depths[:0]
-	c.KeyLengths, c.ValueLengths, c.OldValueLengths = c.KeyLengths[:0], c.ValueLengths[:0], c.OldValueLengths[:0]
+	c.KeyLengths, c.ValueLengths, c.OldValueLengths, c.ExpiredIndexes = c.KeyLengths[:0], c.ValueLengths[:0], c.OldValueLengths[:0], c.ExpiredIndexes[:0]
 	for index := range changes {
 		change := &changes[index]
 		c.Kinds, c.Depths = append(c.Kinds, rootdiffv1.Change_Kind(change.Kind)), append(c.Depths, uint32(change.Depth))
 		c.Keys, c.KeyLengths = append(c.Keys, change.Key...), append(c.KeyLengths, uint32(len(change.Key)))
 		c.Values, c.ValueLengths = append(c.Values, change.Value...), append(c.ValueLengths, uint32(len(change.Value)))
 		c.OldValues, c.OldValueLengths = append(c.OldValues, change.OldValue...), append(c.OldValueLengths, uint32(len(change.OldValue)))
+		if change.IsExpired {
+			c.ExpiredIndexes = append(c.ExpiredIndexes, uint32(index))
+		}
 	}
 	return rpc.AppendField(buffer, number, c)
 }

@@ -53,6 +53,7 @@ var (
 		"/v1/kv":      keyHandlers,
 		"/v1/batch":   {http.MethodPost: (*Gateway).serveBatch},
 		"/v1/scan":    {http.MethodGet: (*Gateway).serveScan},
+		"/v1/history": {http.MethodGet: (*Gateway).serveHistory},
 		"/v1/shards":  {http.MethodGet: (*Gateway).serveShards},
 		"/v1/locate":  {http.MethodGet: (*Gateway).serveLocate},
 		"/v1/watch":   {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},

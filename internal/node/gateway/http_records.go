@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -39,9 +40,12 @@ func (e *httpCall) takeKey() []byte {
 }
 
 func (g *Gateway) serveGet(e *httpCall) error {
-	key, withProof := e.takeKey(), e.query.takeBool("proof")
+	key, withProof, atText := e.takeKey(), e.query.takeBool("proof"), e.query.takeTime("at")
 	if err := e.query.finish(); err != nil {
 		return err
+	}
+	if withProof && atText != "" {
+		return errProofAtTime
 	}
 	if withProof {
 		record, err := g.getProvenRecord(e.request.Context(), e.account, key)
@@ -54,7 +58,7 @@ func (g *Gateway) serveGet(e *httpCall) error {
 	if err != nil {
 		return err
 	}
-	record, err := g.getRecord(e.request.Context(), e.account, key)
+	record, err := g.getRecord(e.request.Context(), e.account, key, atText)
 	if err != nil {
 		return err
 	}
@@ -225,11 +229,11 @@ func (g *Gateway) serveBatch(e *httpCall) error {
 }
 
 func (g *Gateway) serveShards(e *httpCall) error {
-	shards := e.query.takeShards()
+	shards, atText := e.query.takeShards(), e.query.takeTime("at")
 	if err := e.query.finish(); err != nil {
 		return err
 	}
-	roots, err := g.listShards(e.request.Context(), shards)
+	roots, at, err := g.listShards(e.request.Context(), shards, atText)
 	if err != nil {
 		return err
 	}
@@ -244,7 +248,10 @@ func (g *Gateway) serveShards(e *httpCall) error {
 		}
 		body = jsonform.AppendShardRoot(body, &roots[index])
 	}
-	e.writeJSON(http.StatusOK, fmt.Appendf(body, `],"shard_count":%d}`, shardCount))
+	if body = fmt.Appendf(body, `],"shard_count":%d`, shardCount); !at.IsZero() {
+		body = fmt.Appendf(body, `,"time":%q`, at.Format(time.RFC3339))
+	}
+	e.writeJSON(http.StatusOK, append(body, '}'))
 	return nil
 }
 

@@ -34,7 +34,7 @@ const errorEventPrefix = "event: error\ndata: "
 func (g *Gateway) serveScan(e *httpCall) error {
 	request := &rootdiffv1.ScanRequest{
 		Prefix: []byte(e.query.takeString("prefix")), AfterKey: []byte(e.query.takeString("after_key")),
-		Limit: e.query.takeNumber("limit", 64), KeysOnly: e.query.takeBool("keys_only"),
+		Limit: e.query.takeNumber("limit", 64), KeysOnly: e.query.takeBool("keys_only"), At: e.query.takeTime("at"),
 	}
 	e.takeCompression()
 	if err := e.query.finish(); err != nil {

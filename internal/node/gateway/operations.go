@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -53,12 +54,22 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 	return g.client.Batch(ctx, operations, writeOptions...)
 }
 
-func (g *Gateway) getRecord(ctx context.Context, account *admission.Account, key []byte) (record client.Record, err error) {
+// getRecord reads the latest value if atText is empty.
+func (g *Gateway) getRecord(ctx context.Context, account *admission.Account, key []byte, atText string) (record client.Record, err error) {
 	if err := auth.GetPrincipal(ctx).CheckKey(auth.Read, key); err != nil {
 		return client.Record{}, err
 	}
-	err = readWithinBudget(ctx, account, admission.Interactive, shortReadBytes, readReserveTimeout, func(grow func(int) error) error {
-		read, err := g.client.Get(ctx, key)
+	at, err := g.parseTime(ctx, "at", atText)
+	if err != nil {
+		return client.Record{}, err
+	}
+	err = readWithinBudget(ctx, account, admission.Interactive, shortReadBytes, readReserveTimeout, func(grow func(int) error) (err error) {
+		var read client.Record
+		if at.IsZero() {
+			read, err = g.client.Get(ctx, key)
+		} else {
+			read, err = g.client.GetAt(ctx, key, at)
+		}
 		err = cmp.Or(err, grow(len(read.Value)))
 		if err == nil {
 			record = read
@@ -99,6 +110,9 @@ func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, r
 		return 0, err
 	}
 	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
+	if options.At, err = g.parseTime(ctx, "at", request.At); err != nil {
+		return 0, err
+	}
 	meter := bulkMeter{scheduler: g.scheduler}
 	return encoder.WriteRecords(func(yield func(client.Record, error) bool) {
 		for record, err := range g.client.Scan(ctx, options) {
@@ -112,19 +126,27 @@ func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, r
 	})
 }
 
-func (g *Gateway) listShards(ctx context.Context, shards []uint32) ([]client.ShardRoot, error) {
+// listShards returns the current roots and the zero time if atText is empty.
+func (g *Gateway) listShards(ctx context.Context, shards []uint32, atText string) (roots []client.ShardRoot, at time.Time, err error) {
 	selected, err := g.selectShards(ctx, wire.ShardSelection{Shards: shards})
 	if err != nil {
-		return nil, err
+		return nil, at, err
 	}
 	account := g.budget.OpenAccount(ctx, nil)
 	defer account.Close()
 	byteCount := len(selected) * rootReadBytes
 	err = account.Reserve(ctx, admission.GetPriority(byteCount), byteCount, readReserveTimeout)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		at, err = g.parseTime(ctx, "at", atText)
 	}
-	return g.client.ListShards(ctx, shards...)
+	switch {
+	case err != nil:
+	case at.IsZero():
+		roots, err = g.client.ListShards(ctx, shards...)
+	default:
+		roots, err = g.client.ListShardsAt(ctx, at, shards...)
+	}
+	return roots, at, err
 }
 
 func authorizeShards(ctx context.Context, shards []uint32) error {

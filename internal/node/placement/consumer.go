@@ -48,6 +48,14 @@ func (l *leader) removeConsumer(ctx context.Context, request *rootdiffv1.RemoveC
 	return l.consumers.RemoveConsumer(ctx, request)
 }
 
+func (s adminService) SeekConsumer(ctx context.Context, request *rootdiffv1.SeekConsumerRequest) (*rootdiffv1.SeekConsumerResponse, error) {
+	return serveOnLeader(ctx, s, rootdiffv1.Admin_SeekConsumer_FullMethodName, request, (*leader).seekConsumer)
+}
+
+func (l *leader) seekConsumer(ctx context.Context, request *rootdiffv1.SeekConsumerRequest) (*rootdiffv1.SeekConsumerResponse, error) {
+	return l.groups.SeekGroups(ctx, request)
+}
+
 func (l *leader) holdConsumer(ctx context.Context, request *rootdiffv1.HoldConsumerRequest) (*rootdiffv1.HoldConsumerResponse, error) {
 	// The shards confirm a hold in their nodes' heartbeats.
 	ctx, cancel := shortenDeadline(ctx, 2*livenessTimeout)

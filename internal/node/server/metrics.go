@@ -84,6 +84,7 @@ func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	emitCounter(output, "snapshots_received", host.SnapshotsReceived, "Replica snapshots received.")
 	emitCounter(output, "damaged_replicas", host.DamagedReplicaCount, "Replicas discarded for damaged files.")
 	emitCounter(output, "diverged_replicas", host.DivergedReplicaCount, "Replicas discarded for a root that differed from the majority's.")
+	emitCounter(output, "time_set_backs", n.shards.GetTimeSetBackCount(), "Applied entries that set a shard's time back.")
 	emitCounter(output, "peer_sent_bytes", peers.SentBytes, "Bytes of Raft messages sent.")
 	emitCounter(output, "peer_sent_batches", peers.SentBatches, "Batches of Raft messages sent.")
 	emitCounter(output, "peer_dropped_messages", peers.DroppedMessages, "Raft messages dropped before sending.")

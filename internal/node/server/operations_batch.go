@@ -27,8 +27,10 @@ func (s *operationsService) CallShards(ctx context.Context, batch *rootdiffv1.Op
 		serve = s.DeletePrefixStep
 	case rootdiffv1.OperationMethod_OPERATION_METHOD_REVERT:
 		serve = s.RevertStep
+	case rootdiffv1.OperationMethod_OPERATION_METHOD_READ_PAST:
+		serve = s.readPastInBatch
 	default:
-		return nil, apierror.New(apierror.InvalidArgument, "method is %s, expected GET, BEGIN, DELETE_PREFIX or REVERT", batch.Method)
+		return nil, apierror.New(apierror.InvalidArgument, "method is %s, expected GET, BEGIN, DELETE_PREFIX, REVERT or READ_PAST", batch.Method)
 	}
 	responses := make([]*rootdiffv1.OperationResponse, len(batch.Requests))
 	var calls sync.WaitGroup

@@ -12,6 +12,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
+// TimeLayout is RFC 3339 with milliseconds.
+const TimeLayout = "2006-01-02T15:04:05.000Z07:00"
+
 // Fields says which values a diff carries, since an empty value differs from an omitted one.
 type Fields struct{ KeysOnly, OldValues bool }
 
@@ -33,7 +36,7 @@ func AppendProvenRecord(buffer, key []byte, record *client.ProvenRecord) []byte 
 	return o.addBase64("proof", record.Proof).addShardRoot(&record.Root).end()
 }
 
-// AppendChange appends {"kind", "key", "value", "old_value"}, and "depth" if it is not 0.
+// AppendChange appends {"kind", "key", "value", "old_value"}, "depth" if it is not 0, and "expired" if it is true.
 func AppendChange(buffer []byte, change *client.Change, fields Fields) []byte {
 	return beginObject(buffer).addChange(change, fields).end()
 }
@@ -55,7 +58,19 @@ func (o object) addChange(change *client.Change, fields Fields) object {
 	if change.Depth > 0 {
 		o = o.addNumber("depth", uint64(change.Depth))
 	}
+	if change.IsExpired {
+		o = o.addBool("expired", true)
+	}
 	return o
+}
+
+// AppendKeyVersion is AppendChange with "epoch", "generation" and, if it is known, "time".
+func AppendKeyVersion(buffer []byte, version *client.KeyVersion) []byte {
+	o := beginObject(buffer).addChange(&version.Change, Fields{}).addPosition(version.Position)
+	if !version.Time.IsZero() {
+		o = o.addString("time", version.Time.Format(TimeLayout))
+	}
+	return o.end()
 }
 
 // AppendPageEnd appends what follows a page's changes: {"cursor"}, or for the last page

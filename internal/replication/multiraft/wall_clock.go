@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// maxAgreedSkew is the difference up to which a new leader does not wait for the clocks of further voters.
+const maxAgreedSkew = 5 * time.Millisecond
+
 // clockBounds is a closed range of the nanoseconds by which a wall clock is ahead of this host's timestamps.
 type clockBounds struct{ lowest, highest int64 }
 
@@ -38,14 +41,28 @@ func (h *Host) getWallTime() int64 {
 func (r *replica) recordWallTime(p *peer, reply *heartbeatReply) {
 	wasKnown := p.clock.isKnown
 	p.clock.addReading(reply.wallTime, reply.heartbeatSentAt, r.worker.host.getTimestamp())
+	// While the first answers disagree, a further one decides, or else the next heartbeat.
 	if !wasKnown {
-		r.publishQuorumTime()
+		if bounds, isKnown := r.findQuorumClock(); isKnown && (bounds.highest-bounds.lowest <= int64(maxAgreedSkew) || r.group.quorumClock.Load() != nil) {
+			r.publishQuorumTime()
+		}
 	}
 }
 
-// publishQuorumTime updates the result of GetQuorumTime. A peer's clock counts as the value within its bounds that is
-// nearest to the leader's, so network delays have no effect while the clocks agree.
+// publishQuorumTime updates the result of GetQuorumTime.
 func (r *replica) publishQuorumTime() {
+	bounds, isKnown := r.findQuorumClock()
+	if previous := r.group.quorumClock.Load(); isKnown && (previous == nil || *previous != bounds) {
+		r.group.quorumClock.Store(new(bounds))
+		if previous == nil {
+			r.group.Wake()
+		}
+	}
+}
+
+// findQuorumClock counts a peer's clock as the value within its bounds that is nearest to the leader's, so network
+// delays have no effect while the clocks agree.
+func (r *replica) findQuorumClock() (bounds clockBounds, isKnown bool) {
 	wallTime, now := r.worker.host.readClocks()
 	ownOffset := wallTime - int64(now)
 	getQuorumOffset := func(sign int64) int64 {
@@ -60,16 +77,7 @@ func (r *replica) publishQuorumTime() {
 		})
 	}
 	lowest := getQuorumOffset(1)
-	if lowest == math.MinInt64 {
-		return
-	}
-	bounds := clockBounds{lowest, -getQuorumOffset(-1)}
-	if previous := r.group.quorumClock.Load(); previous == nil || *previous != bounds {
-		r.group.quorumClock.Store(new(bounds))
-		if previous == nil {
-			r.group.Wake()
-		}
-	}
+	return clockBounds{lowest, -getQuorumOffset(-1)}, lowest != math.MinInt64
 }
 
 // GetQuorumTime returns, for the monotonic time now, the latest wall time that the clocks of a quorum of voters have reached,

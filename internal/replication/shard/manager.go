@@ -56,6 +56,8 @@ type Manager struct {
 	fetchPermits *semaphore.Weighted
 	// selectionPermits leaves half of the processors to other work while steps select their keys.
 	selectionPermits *semaphore.Weighted
+	// pastReadPermits bounds the reads of one key's past, which mostly wait for the disk.
+	pastReadPermits *semaphore.Weighted
 }
 
 // NewManager prepares config.Directory.
@@ -63,6 +65,7 @@ func NewManager(config Config) (*Manager, error) {
 	manager := &Manager{config: config, idempotency: idempotency.Environment{FS: config.FS, MaxIndexBytes: config.IdempotencyIndexBytes, MaxMemtableBytes: config.IdempotencyIndexBytes}}
 	manager.fetchPermits = semaphore.NewWeighted(allFetchPermits)
 	manager.selectionPermits = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)+1) / 2)
+	manager.pastReadPermits = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	return manager, manager.prepareDirectory()
 }
 

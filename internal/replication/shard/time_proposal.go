@@ -15,8 +15,6 @@ const (
 	// A time that is ahead of the voters' clocks by over minTimeLead advances at half speed. Beyond maxTimeLead it is set back.
 	minTimeLead = 2 * time.Millisecond
 	maxTimeLead = 5 * time.Second
-	// maxUnconfirmedCorrection is how far the time follows a clock that no quorum of clocks confirms.
-	maxUnconfirmedCorrection = time.Minute
 )
 
 // timeSource is the part of multiraft.Group that reads the voters' clocks. The entries of a group without it have no marks.
@@ -57,21 +55,17 @@ func (t *leaderTime) getTimeMs(stamp time.Duration) uint64 {
 }
 
 // getCorrection returns what must be added to timeMs to agree with the voters' clocks. If a voter is silent and the
-// others disagree, timeMs itself decides which of them is right.
+// others disagree, timeMs decides which of them is right: it is never far ahead of a right clock.
 func (t *leaderTime) getCorrection(timeMs uint64) time.Duration {
 	current := time.UnixMilli(int64(timeMs))
 	toEarliest, toLatest := t.earliest.Sub(current), t.latest.Sub(current)
 	switch {
 	case toEarliest >= 0:
 		return toEarliest
-	case toLatest <= 0:
+	case toLatest < -toEarliest, -toEarliest > maxTimeLead:
 		return toLatest
-	case toLatest < -toEarliest && toLatest <= maxUnconfirmedCorrection:
-		return toLatest
-	case -toEarliest <= toLatest && -toEarliest <= maxTimeLead:
-		return toEarliest
 	}
-	return 0
+	return toEarliest
 }
 
 // advanceClock brings clock to now, and returns the time of an entry with its new value and whether that needs a mark.

@@ -23,13 +23,15 @@ type keyHistory struct {
 	isSameChange func(earlier, later uint64) bool
 	// versionCount counts the versions of all keys so far.
 	versionCount int
+	// maxStateCount, unless 0, drops the versions that would make states longer.
+	maxStateCount int
 }
 
 func (h *keyHistory) appendVersion(version keyVersion) {
 	h.versionCount++
 	if last := len(h.states) - 1; h.isSameChange != nil && last > 0 && h.isSameChange(h.states[last].generation, version.generation) {
 		h.states[last] = version
-	} else {
+	} else if h.maxStateCount == 0 || len(h.states) < h.maxStateCount {
 		h.states = append(h.states, version)
 	}
 }

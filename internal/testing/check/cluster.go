@@ -36,6 +36,8 @@ type faultyCluster struct {
 	everDamagedNodes    []int
 	everFullNodes       []int
 	everFailedSyncNodes []int
+	// firstJumpedNode is the node of History.ClockJumpedAt.
+	firstJumpedNode int
 	// details describes the current fault.
 	details []string
 	// pausesWrites makes the current fault end with a convergence check.

@@ -218,6 +218,7 @@ func (f *injection) jumpClocks() error {
 	for _, index := range f.drawNodes(1 + f.random.IntN(len(f.listMembers()))) {
 		offsetSeconds := []int{30, 3600, 30 * 86400}[f.random.IntN(3)] * (2*f.random.IntN(2) - 1)
 		f.addDetail("%+d s", offsetSeconds)
+		f.recordClockJump(index)
 		if err := f.SetClockOffset(index, time.Duration(offsetSeconds)*time.Second); err != nil {
 			return err
 		}

@@ -172,6 +172,17 @@ type RootRead struct {
 	Call, Return time.Duration
 }
 
+// TimeRead is a read of a shard's root at a whole second, and of one key's value then.
+type TimeRead struct {
+	Shard uint32
+	// At is the second, on the clock of the other times.
+	At           time.Duration
+	Root         Root
+	Key          string
+	Value        Hash
+	Call, Return time.Duration
+}
+
 // Doorbell is a notification that a watcher received.
 type Doorbell struct {
 	// Watcher is below History.WatcherCount for a watcher that stays connected, and equal to it for the one that
@@ -319,6 +330,8 @@ type History struct {
 	IsShared bool
 	// IsExternal means that the run did not control the cluster.
 	IsExternal bool
+	// ClockJumpedAt is when a node's wall clock was first set wrong, and SecondClockJumpedAt when that of a second node was, or 0.
+	ClockJumpedAt, SecondClockJumpedAt time.Duration
 	// SearchTimeout is that of Options.
 	SearchTimeout time.Duration
 
@@ -332,6 +345,7 @@ type History struct {
 	ProofReads      []ProofRead
 	Scans           []*Scan
 	RootReads       []RootRead
+	TimeReads       []TimeRead
 	Doorbells       []Doorbell
 	Arrivals        []*Arrivals
 	FreshnessClaims []FreshnessClaim

@@ -91,6 +91,9 @@ func buildModel(history *History) *model {
 	for _, read := range history.RootReads {
 		observe(read.Shard, read.Root, read.Return, true)
 	}
+	for _, read := range history.TimeReads {
+		observe(read.Shard, read.Root, read.Return, false)
+	}
 	for _, diff := range history.Diffs {
 		for _, target := range diff.Targets {
 			observe(diff.Shard, target, diff.Return, false)

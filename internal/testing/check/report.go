@@ -68,6 +68,7 @@ var validators = []struct {
 	{"no_op_keeps_position", validateNoOpWrites},
 	{"proofs_valid", validateProofs},
 	{"scans_exact", validateScans},
+	{"times_exact", validateTimeReads},
 	{"doorbell_order", validateDoorbellOrder},
 	{"roots_committed", validateRoots},
 	{"convergence", validateConvergence},

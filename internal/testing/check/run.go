@@ -322,6 +322,7 @@ func (r *run) recordHistory(parent context.Context) error {
 	actors.Go(func() { r.runScanner(ctx) })
 	actors.Go(func() { r.runReconciler(ctx) })
 	actors.Go(func() { r.runProofReader(ctx) })
+	actors.Go(func() { r.runTimeReader(ctx) })
 	actors.Go(func() { r.runWriteBackLoop(ctx) })
 	if err := r.runPhases(ctx); err != nil {
 		r.recordFailure("the run was aborted: %v", err)

@@ -61,6 +61,10 @@ func newSample() *sample {
 		{0, "x", x1, 350 * millisecond, 351 * millisecond}, {0, "x", x3, 500 * millisecond, 501 * millisecond}}
 	s.Initial, s.Final = []Snapshot{{s.roots[0], s.contents[0]}}, []Snapshot{{s.roots[4], maps.Clone(s.contents[4])}}
 	s.RootReads = []RootRead{{0, s.roots[3], 120 * millisecond, 121 * millisecond}}
+	s.TimeReads = []TimeRead{
+		{At: -750 * millisecond, Root: s.roots[0], Key: "p/a", Call: time.Second, Return: time.Second},
+		{At: 250 * millisecond, Root: s.roots[3], Key: "p/b", Call: time.Second, Return: time.Second},
+	}
 	s.Repeats = []Repeat{
 		{WriteID: 5, UsesHTTP: true, Outcome: OutcomeChanged, Position: s.roots[3].Position, At: time.Second},
 		{WriteID: 5, IsDifferent: true, Outcome: OutcomeRefused, At: time.Second},
@@ -183,7 +187,7 @@ func (s *sample) replaceRoot(generation int, key string, value Hash) {
 	s.contents[generation][key] = value
 	maps.DeleteFunc(s.contents[generation], func(_ string, value Hash) bool { return value == Hash{} })
 	s.Doorbells[generation].Root.Hash = computeContentsRoot(s.contents[generation])
-	s.RootReads, s.Diffs, s.Followers = nil, nil, nil
+	s.RootReads, s.TimeReads, s.Diffs, s.Followers = nil, nil, nil, nil
 }
 
 var invalidHistories = map[string]map[string]func(*sample){
@@ -396,6 +400,12 @@ var invalidHistories = map[string]map[string]func(*sample){
 			_, repeat := s.insertExpiredTarget()
 			repeat.Changes = nil
 		},
+	},
+	"times_exact": {
+		"another value":    func(s *sample) { s.TimeReads[0].Value = hashText("a1") },
+		"a later write":    func(s *sample) { s.TimeReads[0].Root, s.TimeReads[0].Key = s.roots[3], "p/b" },
+		"a missing write":  func(s *sample) { s.TimeReads[1].At, s.TimeReads[1].Root = time.Second, s.roots[0] },
+		"a changed answer": func(s *sample) { s.ClockJumpedAt, s.TimeReads[1].At = millisecond, s.TimeReads[0].At },
 	},
 	"cluster_recovers": {"crash": func(s *sample) { s.Failures = []string{"node1 exited"} }},
 }

@@ -35,6 +35,8 @@ type ExportOptions struct {
 	Format           recordfile.Format
 	Prefixes         [][]byte
 	RecordsPerSecond uint
+	// At, unless empty, is an argument of Client.ParseTime. A resumed export keeps the roots of its first run.
+	At string
 	// Overwrite lets ExportFile replace an existing file.
 	Overwrite bool
 	// OnProgress, if set, is called after each page.
@@ -65,7 +67,7 @@ type encodedPage struct {
 	err         error
 }
 
-// Export writes every shard as of the start of the call, by shard and then by key.
+// Export writes every shard as of options.At or the start of the call, by shard and then by key.
 func Export(ctx context.Context, store *client.Client, output io.Writer, options ExportOptions) (*ExportProgress, error) {
 	progress := &ExportProgress{}
 	return progress, continueExport(ctx, store, output, options, progress, func() error { return nil })
@@ -74,7 +76,7 @@ func Export(ctx context.Context, store *client.Client, output io.Writer, options
 // continueExport advances progress, which matches output whenever it calls afterPage or returns.
 func continueExport(ctx context.Context, store *client.Client, output io.Writer, options ExportOptions, progress *ExportProgress, afterPage func() error) error {
 	if progress.Shards == nil {
-		roots, err := store.ListShards(ctx)
+		roots, _, err := ListRoots(ctx, store, options.At)
 		if err != nil {
 			return err
 		}
@@ -167,6 +169,7 @@ type exportJob struct {
 	ClusterID string            `json:"cluster_id"`
 	Format    recordfile.Format `json:"format"`
 	Prefixes  string            `json:"prefixes"`
+	At        string            `json:"at,omitempty"`
 }
 
 // ExportFile is Export to a file that appears under path only once it is complete. With resume, it
@@ -178,7 +181,7 @@ func ExportFile(ctx context.Context, store *client.Client, path string, resume b
 	}
 	statePath := path + partialSuffix + stateSuffix
 	saved := state[exportJob, ExportProgress]{Version: stateVersion,
-		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes)}}
+		Job: exportJob{client.ClusterID(topology.ClusterId).String(), options.Format, fmt.Sprintf("%q", options.Prefixes), options.At}}
 	file, err := openPartialFile(path+partialSuffix, statePath)
 	if err != nil {
 		return nil, err

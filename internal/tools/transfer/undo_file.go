@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
@@ -28,6 +29,17 @@ type ShardCursor struct {
 	Shard  uint32        `json:"shard"`
 	Root   string        `json:"root,omitempty"`
 	Cursor client.Cursor `json:"cursor"`
+}
+
+// ListRoots returns the roots of all shards at atText, an argument of Client.ParseTime, with their time. If atText is
+// empty or "now", it returns the current roots and the zero time.
+func ListRoots(ctx context.Context, store *client.Client, atText string) (roots []client.ShardRoot, at time.Time, err error) {
+	if atText == "" || atText == "now" {
+		roots, err = store.ListShards(ctx)
+	} else if at, err = store.ParseTime(ctx, atText); err == nil {
+		roots, err = store.ListShardsAt(ctx, at)
+	}
+	return roots, at, err
 }
 
 // NewShardCursors converts the result of Client.ListShards.
