@@ -89,6 +89,11 @@ func (w *workload) drawKeyIndex() int {
 }
 
 func (w *workload) publish() {
+	w.publishWithoutFlush()
+	w.flushIfDue()
+}
+
+func (w *workload) publishWithoutFlush() {
 	generation := w.getRoot(0).Generation + 1
 	start := time.Now()
 	defer func() { w.longestPublish = max(w.longestPublish, time.Since(start)) }()
@@ -97,6 +102,9 @@ func (w *workload) publish() {
 		w.t.Fatal(err)
 	}
 	w.roots = append(w.roots, root)
+}
+
+func (w *workload) flushIfDue() {
 	if w.store.ShouldFlush() {
 		w.store.Flush(nil, func(err error) {
 			if err != nil {
