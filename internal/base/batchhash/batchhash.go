@@ -1,5 +1,5 @@
 // Package batchhash computes the SHA-256 digests of many short messages. With AVX-512 it hashes 16
-// messages at once, one per vector lane. With the SHA extensions it interleaves two, which is faster for a
+// messages at once and in place, one per vector lane. With the SHA extensions it interleaves two, which is faster for a
 // few messages. Elsewhere it calls crypto/sha256 for each.
 package batchhash
 

@@ -3,141 +3,166 @@
 package batchhash
 
 import (
-	"encoding/binary"
-	"math/bits"
+	"crypto/sha256"
+	"slices"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
 	laneCount  = 16
 	blockBytes = 64
-	// laneBytes holds the largest tree node. An odd block count spreads the lanes over the cache sets.
-	laneBytes = 35 * blockBytes
+	// maxBlockCount holds the largest tree node. Longer messages are hashed one at a time.
+	maxBlockCount = 35
 	// overheadBytes counts the domain, the padding marker and the length.
 	overheadBytes = 1 + 1 + 8
-	// minLaneMessages is the least number of messages for which the lanes beat the pairs.
-	minLaneMessages = 12
-	// prefetchDistance is the number of messages between a prefetch and the use.
-	prefetchDistance = 8
+	// A group takes as long as its longest message. These are the least numbers of lanes, on average
+	// over that time, with which it beats the pairs and crypto/sha256.
+	minLanesAgainstPairs, minLanesAgainstSerial = 11, 2
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
 
 var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 
-// compressLanes advances each lane of state by blockCount blocks, which start at base + offsets[lane].
-//
-//go:noescape
-func compressLanes(state *[8][laneCount]uint32, base *byte, offsets *[laneCount]uint32, blockCount int)
+// hashLanes indexes these tables by the number of bytes of a block after the end of its message. padding, from that
+// index on, is the block without the message. A mask selects the bytes of Data, which exclude the domain in the first block.
+var (
+	padding                   = [2*blockBytes + 1]byte{blockBytes: 0x80}
+	firstDataMasks, dataMasks = listDataMasks(1), listDataMasks(0)
+)
 
-// prefetchMessage starts to load data and sum into the CPU cache, and does not wait for them.
-//
-//go:noescape
-func prefetchMessage(data []byte, sum *[32]byte)
-
-// prefetchFirst prefetches the first count messages. Tree nodes are rarely in the cache, and their misses then overlap the hashing.
-func prefetchFirst(messages []Message, count int) {
-	for index := range min(count, len(messages)) {
-		if message := &messages[index]; message.fitsLane() {
-			prefetchMessage(message.Data, message.Sum)
-		}
+func listDataMasks(excludedMask uint64) (masks [blockBytes + 2]uint64) {
+	for index := range masks {
+		masks[index] = ^uint64(0) >> index &^ excludedMask
 	}
+	return masks
 }
 
-// lanes holds one padded message per active lane. An inactive lane hashes the start of buffers.
-type lanes struct {
-	state      [8][laneCount]uint32
-	buffers    [laneCount][laneBytes]byte
-	offsets    [laneCount]uint32 // of each lane's next block in buffers
-	ends       [laneCount]uint32
-	sums       [laneCount]*[32]byte
-	activeMask uint16
+// laneGroup describes 16 messages to hashLanes.
+type laneGroup struct {
+	data [laneCount]*byte
+	sums [laneCount]*[sha256.Size]byte
+	// lengths are those of Data. domainWords and bitCounts are the first and the last word of the padded message, without Data.
+	lengths, domainWords, bitCounts [laneCount]uint32
 }
 
-var lanesPool = sync.Pool{New: func() any { return new(lanes) }}
+// hashLanes stores the digests of current, whose longest message has blockCount blocks. Meanwhile it prefetches next.
+//
+//go:noescape
+func hashLanes(current, next *laneGroup, blockCount int)
+
+// scheduler holds the temporary state of one ComputeSums.
+type scheduler struct {
+	// order has the indexes of the messages by descending block count, and blockSums the sums of its prefixes.
+	order, blockSums []int32
+	groupStarts      []int32 // indexes in order
+	ungrouped        []Message
+	buffers          pairBuffers
+}
+
+var schedulerPool = sync.Pool{New: func() any { return new(scheduler) }}
 
 // ComputeSums sets the Sum of every message.
 func ComputeSums(messages []Message) {
 	if len(messages) == 0 {
 		return
 	}
-	prefetchFirst(messages, prefetchDistance)
-	l := lanesPool.Get().(*lanes)
-	switch {
-	case hasAVX512 && (len(messages) >= minLaneMessages || !hasSHAExtensions && len(messages) > 1):
-		l.computeSums(messages)
-	case hasSHAExtensions:
-		computeSumsInPairs(messages, &l.buffers)
-	default:
+	s, minLaneCount := schedulerPool.Get().(*scheduler), minLanesAgainstSerial
+	if hasSHAExtensions {
+		minLaneCount = minLanesAgainstPairs
+	}
+	if hasAVX512 && len(messages) >= minLaneCount {
+		s.computeSumsInLanes(messages, minLaneCount)
+	} else {
+		s.computeSumsWithoutLanes(messages)
+	}
+	schedulerPool.Put(s)
+}
+
+func (s *scheduler) computeSumsWithoutLanes(messages []Message) {
+	if hasSHAExtensions {
+		computeSumsInPairs(messages, &s.buffers)
+	} else {
 		computeSumsSerially(messages)
 	}
-	lanesPool.Put(l)
 }
 
-func (l *lanes) computeSums(messages []Message) {
+// countBlocks returns maxBlockCount + 1 for every longer message.
+func (m *Message) countBlocks() int {
+	return min(int(uint(len(m.Data)+overheadBytes+blockBytes-1)/blockBytes), maxBlockCount+1)
+}
+
+func (s *scheduler) computeSumsInLanes(messages []Message, minLaneCount int) {
+	s.sortMessages(messages)
+	s.selectGroups(messages, minLaneCount)
+	var groups [2]laneGroup
+	var unusedSum [sha256.Size]byte
+	fillGroup := func(index int) {
+		group, order := &groups[index%2], s.order[s.groupStarts[index]:]
+		for lane := range laneCount {
+			message := Message{Data: unusedSum[:0], Sum: &unusedSum}
+			if lane < len(order) {
+				message = messages[order[lane]]
+			}
+			length := uint32(len(message.Data))
+			group.data[lane], group.sums[lane] = unsafe.SliceData(message.Data), message.Sum
+			group.lengths[lane], group.domainWords[lane], group.bitCounts[lane] = length, uint32(message.Domain)<<24, 8*(1+length)
+		}
+	}
+	if len(s.groupStarts) > 0 {
+		fillGroup(0)
+		for _, index := range s.order[s.groupStarts[0]:min(int(s.groupStarts[0])+laneCount, len(s.order))] {
+			prefetch.ReadSlice(messages[index].Data)
+		}
+	}
+	s.computeSumsWithoutLanes(s.ungrouped)
+	clear(s.ungrouped)
+	for index, start := range s.groupStarts {
+		next := min(index+1, len(s.groupStarts)-1)
+		if next > index {
+			fillGroup(next)
+		}
+		hashLanes(&groups[index%2], &groups[next%2], int(s.blockSums[start+1]-s.blockSums[start]))
+	}
+}
+
+// sortMessages sets order and blockSums by a counting sort.
+func (s *scheduler) sortMessages(messages []Message) {
+	var starts [maxBlockCount + 2]int32
 	for index := range messages {
-		message := &messages[index]
-		prefetchFirst(messages[min(index+prefetchDistance, len(messages)):], 1)
-		if !message.fitsLane() {
-			message.computeSum()
-			continue
-		}
-		l.startMessage(bits.TrailingZeros16(^l.activeMask), message)
-		if l.activeMask == 1<<laneCount-1 {
-			l.finishShortestMessages()
-		}
+		starts[messages[index].countBlocks()]++
 	}
-	for l.activeMask != 0 {
-		l.finishShortestMessages()
+	for blockCount, start := maxBlockCount+1, int32(0); blockCount > 0; blockCount-- {
+		starts[blockCount], start = start, start+starts[blockCount]
 	}
+	order := slices.Grow(s.order[:0], len(messages))[:len(messages)]
+	blockSums := slices.Grow(s.blockSums[:0], len(messages)+1)[:len(messages)+1]
+	for index := range messages {
+		blockCount := messages[index].countBlocks()
+		position := starts[blockCount]
+		order[position], blockSums[position+1], starts[blockCount] = int32(index), int32(blockCount), position+1
+	}
+	blockSums[0] = 0
+	for position := range order {
+		blockSums[position+1] += blockSums[position]
+	}
+	s.order, s.blockSums = order, blockSums
 }
 
-func (m *Message) fitsLane() bool { return len(m.Data) <= laneBytes-overheadBytes }
-
-// pad returns the blocks of m, in buffer.
-func (m *Message) pad(buffer *[laneBytes]byte) []byte {
-	length := 1 + len(m.Data)
-	padded := buffer[:(len(m.Data)+overheadBytes+blockBytes-1)&^(blockBytes-1)]
-	clear(padded[length:])
-	padded[0], padded[length] = m.Domain, 0x80
-	copy(padded[1:], m.Data)
-	binary.BigEndian.PutUint64(padded[len(padded)-8:], 8*uint64(length))
-	return padded
-}
-
-func (l *lanes) startMessage(lane int, message *Message) {
-	padded := message.pad(&l.buffers[lane])
-	for word := range l.state {
-		l.state[word][lane] = initialState[word]
-	}
-	l.offsets[lane], l.ends[lane] = uint32(lane*laneBytes), uint32(lane*laneBytes+len(padded))
-	l.sums[lane] = message.Sum
-	l.activeMask |= 1 << lane
-}
-
-// finishShortestMessages hashes until at least one lane becomes inactive.
-func (l *lanes) finishShortestMessages() {
-	stepBytes := uint32(laneBytes)
-	for mask := l.activeMask; mask != 0; mask &= mask - 1 {
-		lane := bits.TrailingZeros16(mask)
-		stepBytes = min(stepBytes, l.ends[lane]-l.offsets[lane])
-	}
-	compressLanes(&l.state, &l.buffers[0][0], &l.offsets, int(stepBytes/blockBytes))
-	var finishedMask uint16
-	for mask := l.activeMask; mask != 0; mask &= mask - 1 {
-		lane := bits.TrailingZeros16(mask)
-		l.offsets[lane] += stepBytes
-		finishedMask |= uint16((l.ends[lane]-l.offsets[lane]-1)>>31) << lane
-	}
-	l.activeMask &^= finishedMask
-	for ; finishedMask != 0; finishedMask &= finishedMask - 1 {
-		lane := bits.TrailingZeros16(finishedMask)
-		sum := l.sums[lane]
-		for word := range l.state {
-			binary.BigEndian.PutUint32(sum[4*word:], l.state[word][lane])
+// selectGroups sets groupStarts, and moves each message that would leave too many lanes of its group idle to ungrouped.
+func (s *scheduler) selectGroups(messages []Message, minLaneCount int) {
+	s.groupStarts, s.ungrouped = s.groupStarts[:0], s.ungrouped[:0]
+	for start := 0; start < len(s.order); {
+		end, blockCount := min(start+laneCount, len(s.order)), s.blockSums[start+1]-s.blockSums[start]
+		if blockCount <= maxBlockCount && s.blockSums[end]-s.blockSums[start] >= int32(minLaneCount)*blockCount {
+			s.groupStarts, start = append(s.groupStarts, int32(start)), end
+		} else {
+			s.ungrouped, start = append(s.ungrouped, messages[s.order[start]]), start+1
 		}
-		l.offsets[lane], l.sums[lane] = 0, nil
 	}
 }
