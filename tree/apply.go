@@ -5,48 +5,41 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
-// maxBatchEdits is the number of edits that share one pass over the levels.
-const maxBatchEdits = 128
-
-// levelEdit is an edit of one level, viewed as a sorted map. Above the leaves it sets a child.
-type levelEdit struct {
-	key      []byte
-	value    *Value // nil for a delete and above the leaves
-	child    *Node
-	path     Path
-	isDelete bool
-}
-
-// step is one element of a path from the anchor: a node and the index of one of its entries.
-type step struct {
-	node  *Node
-	index int
-}
-
-func (s step) getChild() *Node { return s.node.children[s.index] }
+const (
+	// maxRechunkedEdits is the number of edits that share one pass over the levels.
+	maxRechunkedEdits = 128
+	// maxLookupCount is the number of edits without a Path whose nodes are loaded together.
+	maxLookupCount = 2048
+	// maxPooledEdits bounds the buffers of an editor that is reused.
+	maxPooledEdits = 16 << 10
+)
 
 // editor holds the temporary state of one Apply. Editors are pooled, so all trees share a few
 // buffers that stay in the CPU cache.
 type editor struct {
-	tree           *Tree
-	edits          []levelEdit
-	paths          []step  // for each edit that descends, the steps from the root down
-	replacedLeaves []*Node // recycled after the batch, because the edits of level 1 refer to their keys
-	oldData        []byte  // a copy of the leaf that is being spliced
+	tree    *Tree
+	paths   []Path // parallel to the edits
+	lookups []Lookup
+	// steps has, for each edit of a stage, its path from the root to the leaf.
+	steps []step
+	// deferred has the inserts and deletes that may move a boundary, in descending order.
+	deferred       []levelEdit
+	hasChangedKeys bool
 	rechunker
 }
 
 var editorPool = sync.Pool{New: func() any { return new(editor) }}
 
 // Apply applies edits, whose keys must be strictly ascending. It does not retain them. Deleting an
-// absent key does nothing. In loaded nodes, an update does not allocate, and neither do most
-// inserts and deletes.
+// absent key does nothing.
 //
 // Invalid edits leave the tree unchanged. A read error makes the tree unusable; see Tree.
 func (t *Tree) Apply(edits []Edit) error {
-	if t.failure != nil {
+	if t.failure != nil || len(edits) == 0 {
 		return t.failure
 	}
 	for index := range edits {
@@ -56,31 +49,15 @@ func (t *Tree) Apply(edits []Edit) error {
 	}
 	e := editorPool.Get().(*editor)
 	e.tree = t
-	defer e.releaseToPool()
-	// Updates with a Path go first, while no insert or delete has invalidated it.
-	keysVersion := t.keysVersion
-	for _, hasPath := range [...]bool{true, false} {
-		for unread := edits; len(unread) > 0; {
-			for e.edits = e.edits[:0]; len(unread) > 0 && len(e.edits) < maxBatchEdits; unread = unread[1:] {
-				if edit := &unread[0]; hasPath == (edit.Path.keysVersion == keysVersion && !edit.Delete) {
-					e.edits = append(e.edits, levelEdit{key: edit.Key, value: &edit.Value, path: edit.Path, isDelete: edit.Delete})
-				}
-			}
-			if err := e.applyBatch(hasPath); err != nil {
-				return t.discardContents(err)
-			}
-			e.recycleReplacedLeaves()
-		}
+	if err := e.applyEdits(edits); err != nil {
+		return t.discardContents(err)
 	}
+	if e.hasChangedKeys {
+		t.keysVersion++
+		t.compactArena()
+	}
+	e.releaseToPool()
 	return nil
-}
-
-func (e *editor) recycleReplacedLeaves() {
-	for _, leaf := range e.replacedLeaves {
-		recycleLeaf(leaf)
-	}
-	clear(e.replacedLeaves)
-	e.replacedLeaves = e.replacedLeaves[:0]
 }
 
 func validateKey(key, previousKey []byte, hasPrevious bool) error {
@@ -93,181 +70,147 @@ func validateKey(key, previousKey []byte, hasPrevious bool) error {
 	return nil
 }
 
-// releaseToPool clears all references, so that a pooled editor keeps no keys or unloaded nodes alive.
-// It drops an editor that a long run of rebuilt nodes has enlarged, because clearing it would be slow.
+// releaseToPool clears all references, so that a pooled editor keeps no keys or slabs alive.
 func (e *editor) releaseToPool() {
-	if max(cap(e.edits), cap(e.removed), cap(e.created)) > 4*maxBatchEdits {
+	if len(e.paths) > maxPooledEdits || len(e.deferred) > 0 && !e.resetRechunker() {
 		return
 	}
-	clear(e.edits[:cap(e.edits)])
-	clear(e.paths[:cap(e.paths)])
-	clear(e.path[:cap(e.path)])
-	clear(e.pending[:cap(e.pending)])
-	clear(e.removed[:cap(e.removed)])
-	clear(e.created[:cap(e.created)])
-	clear(e.entries[:])
-	e.tree, e.current = nil, nil
+	clear(e.steps[:cap(e.steps)])
+	clear(e.deferred)
+	e.tree, e.deferred, e.hasChangedKeys = nil, e.deferred[:0], false
 	editorPool.Put(e)
 }
 
-// applyBatch applies e.edits to the leaves, and then edits each higher level for as long as nodes
-// were replaced. hasPath states that all edits are updates with a valid Path.
-func (e *editor) applyBatch(hasPath bool) error {
-	t := e.tree
-	for level := uint8(0); len(e.edits) > 0; level++ {
-		root, err := t.loadRoot()
-		if err != nil {
+// applyEdits first applies the edits that move no boundary. It takes them in descending order, in which no edit
+// changes an index in the Path of a later one.
+func (e *editor) applyEdits(edits []Edit) error {
+	root, err := e.tree.loadRoot()
+	if err == nil {
+		err = e.findPaths(root, edits)
+	}
+	for end := len(edits); end > 0 && err == nil; end -= maxStageLength {
+		start := max(end-maxStageLength, 0)
+		err = e.editLeaves(root, edits[start:end], e.paths[start:end])
+	}
+	slices.Reverse(e.deferred)
+	for start := 0; start < len(e.deferred) && err == nil; start += maxRechunkedEdits {
+		err = e.rechunkLevels(e.deferred[start:min(start+maxRechunkedEdits, len(e.deferred))])
+	}
+	return err
+}
+
+// findPaths sets e.paths, and looks up the edits that have no valid Path.
+func (e *editor) findPaths(root *Node, edits []Edit) error {
+	e.paths = slices.Grow(e.paths[:0], len(edits))[:len(edits)]
+	for start := 0; start < len(edits); start += maxLookupCount {
+		batch := edits[start:min(start+maxLookupCount, len(edits))]
+		paths := e.paths[start:][:len(batch)]
+		for index := range batch {
+			if paths[index] = batch[index].Path; paths[index].keysVersion != e.tree.keysVersion {
+				e.lookups = append(e.lookups, Lookup{Key: batch[index].Key})
+			}
+		}
+		if len(e.lookups) == 0 {
+			continue
+		}
+		if err := e.tree.lookUpKeys(root, e.lookups, 0); err != nil {
 			return err
 		}
-		remaining := e.edits[:0]
-		for edits := range slices.Chunk(e.edits, maxPrefetchedNodes) {
-			if err := e.locateEdits(edits, root, level, hasPath); err != nil {
-				return err
-			}
-			pathLength := len(e.paths) / len(edits)
-			for index := range edits {
-				if !e.editInPlace(e.paths[index*pathLength:][:pathLength], &edits[index], hasPath) {
-					remaining = append(remaining, edits[index])
-				}
+		for index, results := 0, e.lookups; len(results) > 0; index++ {
+			if paths[index].keysVersion != e.tree.keysVersion {
+				paths[index], results = results[0].Path, results[1:]
 			}
 		}
-		e.edits = remaining
-		if len(e.edits) == 0 {
-			break
-		}
-		if err := e.rechunkLevel(root, level); err != nil {
-			return err
-		}
-		if level == root.level {
-			switch e.removed = e.removed[:0]; len(e.created) {
-			case 0:
-				t.setRoot(t.createNode(0, nil))
-				return nil
-			case 1:
-				t.setRoot(e.created[0])
-				return t.collapseRoot()
-			default:
-				t.setRoot(t.createNode(level+1, nil))
-			}
-		}
-		e.collectParentEdits()
+		clear(e.lookups)
+		e.lookups = e.lookups[:0]
 	}
 	return nil
 }
 
-// locateEdits fills e.paths down to level, except for the last index of each path. All edits descend
-// one level at a time, so that their cache misses overlap. A key greater than all others belongs to
-// the last node.
-func (e *editor) locateEdits(edits []levelEdit, root *Node, level uint8, hasPath bool) (err error) {
-	pathLength, purpose := int(root.level-level)+1, prefetchForSearch
-	if hasPath {
-		purpose = prefetchForUpdate
+// editLeaves applies one stage of edits, or adds them to e.deferred.
+func (e *editor) editLeaves(root *Node, edits []Edit, paths []Path) error {
+	t, pathLength := e.tree, int(root.level)+1
+	if err := e.followPaths(root, paths); err != nil {
+		return err
 	}
-	e.paths = slices.Grow(e.paths[:0], pathLength*len(edits))[:pathLength*len(edits)]
-	var nodes [maxPrefetchedNodes]*Node
 	for index := range edits {
-		nodes[index] = root
+		path := e.steps[index*pathLength:][:pathLength]
+		leaf, err := t.loadLeaf(path)
+		switch {
+		case err != nil:
+			return err
+		case paths[index].isFound == edits[index].Delete:
+			prefetchSplice(path)
+		case paths[index].isFound:
+			leaf.node.prefetchValue(leaf.index)
+		}
 	}
-	for depth := range pathLength {
-		e.tree.prefetchNodes(nodes[:len(edits)], purpose)
-		for index, node := range nodes[:len(edits)] {
-			current := &e.paths[index*pathLength+depth]
-			current.node = node
-			if depth > 0 && level == 0 && depth == pathLength-1 {
-				// A previous edit may have loaded the same pending delta, which recycles node.
-				parent := e.paths[index*pathLength+depth-1]
-				current.node, err = e.tree.loadChild(parent.node, parent.index)
-				if err != nil {
-					return err
-				}
-			}
-			if depth == pathLength-1 {
-				continue
-			}
-			if hasPath {
-				current.index = edits[index].path.getIndex(node.level)
-			} else {
-				current.index = min(node.searchKey(edits[index].key), node.getLength()-1)
-			}
-			// Testing for a pending delta here would wait for a cache miss.
-			nodes[index] = current.getChild()
-			if nodes[index] != nil {
-				continue
-			}
-			nodes[index], err = e.tree.loadChild(node, current.index)
-			if err != nil {
-				return err
-			}
+	for index := len(edits) - 1; index >= 0; index-- {
+		edit, path := &edits[index], e.steps[index*pathLength:][:pathLength]
+		leaf, err := t.loadLeaf(path)
+		switch {
+		case err != nil:
+			return err
+		case paths[index].isFound == edit.Delete:
+			e.insertOrDelete(path, edit)
+		case !edit.Delete && (*leaf.node.getEntryHash(leaf.index) != edit.Value.Hash || leaf.node.getValue(leaf.index) != edit.Value):
+			leaf.node.setValue(leaf.index, &edit.Value)
+			leaf.node.markChanged(leaf.index)
+			t.markModified(path)
 		}
 	}
 	return nil
 }
 
-// editInPlace applies edit to the last node of path, or returns false if it is an insert or delete
-// that may move a boundary.
-func (e *editor) editInPlace(path []step, edit *levelEdit, hasPath bool) bool {
-	if last := len(path) - 1; last > 0 {
-		path[last].node = path[last-1].getChild() // A previous edit may have reallocated it.
+// followPaths sets e.steps. It reads no leaf, and takes all paths one level at a time, so that their cache misses overlap.
+func (e *editor) followPaths(root *Node, paths []Path) (err error) {
+	t, pathLength := e.tree, int(root.level)+1
+	e.steps = slices.Grow(e.steps[:0], pathLength*len(paths))[:pathLength*len(paths)]
+	for index := range paths {
+		e.steps[index*pathLength] = step{root, int(paths[index].indexes[root.level])}
 	}
-	node, index, found := path[len(path)-1].node, edit.path.getIndex(0), true
-	if !hasPath {
-		index = node.searchKey(edit.key)
-		found = node.hasKeyAt(index, edit.key)
+	for depth := 1; depth < pathLength; depth++ {
+		level, prefetchedBytes := pathLength-1-depth, uintptr(childrenBytes)
+		if level == 0 {
+			prefetchedBytes = cacheLineBytes
+		}
+		var parent step
+		var child *Node
+		for index := range paths {
+			if path := e.steps[index*pathLength+depth-1:][:2]; path[0] != parent {
+				parent, child = path[0], t.getChild(path[0])
+				if child == nil {
+					if child, err = t.loadChild(parent); err != nil {
+						return err
+					}
+				}
+				prefetch.ReadFrom(child, prefetchedBytes)
+			}
+			e.steps[index*pathLength+depth] = step{child, int(paths[index].indexes[level])}
+		}
 	}
-	switch {
-	case found == edit.isDelete:
-		e.tree.keysVersion++
-		return node.level == 0 && e.spliceLeaf(path, index, edit)
-	case edit.isDelete:
-		return true
-	case edit.child != nil:
-		node.children[index] = edit.child
-		node.staleMask |= 1 << index
-	case node.getValue(index) == *edit.value:
-		return true
-	default:
-		node.setValue(index, edit.value)
-		node.markChanged(index)
-	}
-	e.tree.markModified(path)
-	return true
+	return nil
 }
 
-// collectParentEdits merges e.removed and e.created, both ascending, into edits of the next level.
-func (e *editor) collectParentEdits() {
-	e.edits = e.edits[:0]
-	for removed, created := e.removed, e.created; len(removed)+len(created) > 0; {
-		order := len(created) - len(removed)
-		if len(removed) > 0 && len(created) > 0 {
-			order = bytes.Compare(removed[0].getLastKey(), created[0].getLastKey())
-		}
-		if order < 0 {
-			e.edits = append(e.edits, levelEdit{key: removed[0].getLastKey(), isDelete: true})
-		} else {
-			e.edits = append(e.edits, levelEdit{key: created[0].getLastKey(), child: created[0]})
-			created = created[1:]
-		}
-		if order <= 0 {
-			removed = removed[1:]
+// loadLeaf renews and returns the last step of path. Its node may have been a pending delta, or replaced by another edit.
+func (t *Tree) loadLeaf(path []step) (leaf step, err error) {
+	last := &path[len(path)-1]
+	if len(path) > 1 {
+		parent := path[len(path)-2]
+		if last.node = t.getNode(parent.getChildBlock()); last.node.isPendingDelta {
+			last.node, err = t.loadChild(parent)
 		}
 	}
+	return *last, err
 }
 
-// setRoot installs a dirty root. The caller has released the previous root.
-func (t *Tree) setRoot(root *Node) {
-	t.anchor.children[0], t.anchor.staleMask = root, 1
-}
-
-// collapseRoot removes internal roots with one child: the root is the lowest level with one node.
-func (t *Tree) collapseRoot() error {
-	for {
-		root, err := t.loadRoot()
-		if err != nil || root.level == 0 || root.count > 1 {
-			return err
-		}
-		value := root.getValue(0)
-		t.anchor.setValue(0, &value)
-		t.anchor.children[0], t.anchor.staleMask = root.children[0], root.staleMask
-		t.releaseNode(root)
+func (e *editor) insertOrDelete(path []step, edit *Edit) {
+	leafEdit := levelEdit{key: edit.Key, value: &edit.Value, isDelete: edit.Delete}
+	if !edit.Delete {
+		leafEdit.priority = computePriority(0, edit.Key)
+	}
+	if e.hasChangedKeys = true; !e.spliceLeaf(path, &leafEdit) {
+		e.deferred = append(e.deferred, leafEdit)
+		e.tree.prefetchNeighbors(path)
 	}
 }

@@ -1,12 +1,6 @@
 package tree
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
-
-// baseBytes is the size of a baseLink in Node.data.
-const baseBytes = 32
+import "math/bits"
 
 // baseLink relates a node to an earlier full record, its base. A delta record stores the link and the
 // changed entries.
@@ -19,24 +13,8 @@ type baseLink struct {
 	insertedMask, keptMask uint64
 }
 
-func (n *Node) getBase() baseLink {
-	data := n.data[n.getBaseOffset():][:baseBytes]
-	return baseLink{
-		Locator(binary.LittleEndian.Uint64(data)), binary.LittleEndian.Uint64(data[8:]),
-		binary.LittleEndian.Uint64(data[16:]), binary.LittleEndian.Uint64(data[24:]),
-	}
-}
-
-func (n *Node) setBase(link baseLink) {
-	data := n.data[n.getBaseOffset():][:baseBytes]
-	binary.LittleEndian.PutUint64(data, uint64(link.locator))
-	binary.LittleEndian.PutUint64(data[8:], link.changedMask)
-	binary.LittleEndian.PutUint64(data[16:], link.insertedMask)
-	binary.LittleEndian.PutUint64(data[24:], link.keptMask)
-}
-
 // markChanged records that entry index differs from the base.
-func (n *Node) markChanged(index int) { n.data[n.getBaseOffset()+8+index/8] |= 1 << (index % 8) }
+func (n *Node) markChanged(index int) { n.getBase().changedMask |= 1 << index }
 
 func getLowMask(bitCount int) uint64 { return 1<<bitCount - 1 }
 

@@ -1,10 +1,6 @@
 package tree
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
-)
+import "slices"
 
 // These constants are part of the permanent format.
 const (
@@ -15,18 +11,9 @@ const (
 	maxFanout = 64
 	// maxLevel bounds the level of a decoded node. Each level divides the entry count by at least
 	// boundaryRadius + 1, so no tree reaches it.
-	maxLevel    = 23
+	maxLevel    = 14
 	anchorLevel = maxLevel + 1
 )
-
-// computePriority returns the pseudorandom number that decides whether key ends a node at level.
-func computePriority(level uint8, key []byte) uint32 {
-	var sum Hash
-	digest := sha256.New()
-	digest.Write([]byte{priorityDomain, level})
-	digest.Write(key)
-	return binary.BigEndian.Uint32(digest.Sum(sum[:0]))
-}
 
 // findBoundary returns the entry count of the node that starts at priorities[0], or 0 if the result
 // depends on entries after the slice. atEnd states that the slice extends to the end of the level.

@@ -10,6 +10,7 @@ import (
 type Builder struct {
 	levels  []builderLevel
 	lastKey []byte
+	buffer  nodeBuffer
 	// writer is nil unless the nodes are stored. err is its first error.
 	writer NodeWriter
 	record []byte
@@ -78,7 +79,7 @@ func (b *Builder) emitNodes(level uint8, atEnd bool) {
 		if length == 0 {
 			return
 		}
-		key, node := pending.entries[length-1].key, buildNode(level, pending.entries[:length])
+		key, node := pending.entries[length-1].key, buildNode(&b.buffer, level, pending.entries[:length])
 		value := Value{Hash: node.Hash()}
 		if b.writer != nil && b.err == nil {
 			b.record = node.appendFullRecord(b.record[:0])

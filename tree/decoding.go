@@ -69,72 +69,51 @@ func DecodeNode(records RecordReader, locator Locator) (*Node, error) {
 	l := loaderPool.Get().(*loader)
 	defer loaderPool.Put(l)
 	l.forgetBase()
-	decoded, err := l.decodeNode(&l.decoded, records, locator)
-	if err != nil {
-		return nil, err
-	}
-	node := new(Node)
-	node.copyFrom(decoded)
-	return node, nil
-}
-
-// copyFrom makes n a copy of a decoded node, and reuses its memory.
-func (n *Node) copyFrom(source *Node) {
-	data := append(n.data[:0], source.data...)
-	*n = *source
-	n.data = data
+	return l.decodeNode(new(nodeBuffer), records, locator)
 }
 
 // nodeDecoder decodes the nodes of one storage. It keeps the last full record, because both sides of
 // a diff often share it.
 type nodeDecoder struct {
-	base  Node
-	delta []byte
+	base       *Node // in baseBuffer, or nil
+	baseBuffer nodeBuffer
+	delta      []byte
 }
 
-func (d *nodeDecoder) forgetBase() { d.base.count = 0 }
+func (d *nodeDecoder) forgetBase() { d.base = nil }
 
 func (d *nodeDecoder) hasBase(locator Locator) bool {
-	return d.base.count > 0 && d.base.getBase().locator == locator
+	return d.base != nil && d.base.getBase().locator == locator
 }
 
-// decodeInto overwrites node and reuses its memory.
-func (d *nodeDecoder) decodeInto(node *Node, records RecordReader, locator Locator) error {
-	decoded, err := d.decodeNode(node, records, locator)
-	if err == nil && decoded != node {
-		node.copyFrom(decoded)
+// decodeNode returns a node in buffer.
+func (d *nodeDecoder) decodeNode(buffer *nodeBuffer, records RecordReader, locator Locator) (*Node, error) {
+	if !d.hasBase(locator) {
+		record, err := readRecord(records, locator)
+		if err != nil {
+			return nil, err
+		}
+		if kind := record[2]; kind == valuesDeltaKind || kind == keysDeltaKind {
+			// The next read invalidates record.
+			d.delta = append(d.delta[:0], record...)
+			return d.applyDelta(buffer, records, d.delta)
+		}
+		if err := d.decodeBase(record, locator); err != nil {
+			return nil, err
+		}
+	}
+	return cloneNode(buffer, d.base), nil
+}
+
+func (d *nodeDecoder) decodeBase(record []byte, locator Locator) (err error) {
+	if d.base, err = decodeFullRecord(&d.baseBuffer, record); err == nil {
+		d.base.getBase().locator = locator
 	}
 	return err
 }
 
-// decodeNode returns buffer, which it overwrites, or a node that is valid until the next call.
-func (d *nodeDecoder) decodeNode(buffer *Node, records RecordReader, locator Locator) (*Node, error) {
-	if d.hasBase(locator) {
-		return &d.base, nil
-	}
-	record, err := readRecord(records, locator)
-	if err != nil {
-		return nil, err
-	}
-	if kind := record[2]; kind != valuesDeltaKind && kind != keysDeltaKind {
-		return &d.base, d.decodeBase(record, locator)
-	}
-	// The next read invalidates record.
-	d.delta = append(d.delta[:0], record...)
-	return buffer, d.applyDelta(buffer, records, d.delta)
-}
-
-func (d *nodeDecoder) decodeBase(record []byte, locator Locator) error {
-	if err := d.base.decodeFullRecord(record); err != nil {
-		d.forgetBase()
-		return err
-	}
-	d.base.setBase(baseLink{locator: locator})
-	return nil
-}
-
-// applyDelta overwrites node with the result of a delta record, which has a complete header.
-func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte) error {
+// applyDelta returns, in buffer, the result of a delta record, which has a complete header.
+func (d *nodeDecoder) applyDelta(buffer *nodeBuffer, records RecordReader, delta []byte) (node *Node, err error) {
 	input, keyBytes := decoder{data: delta, offset: encodingHeaderBytes}, 0
 	link := baseLink{locator: Locator(input.readUvarint(math.MaxUint64)), changedMask: input.readUvarint(math.MaxUint64)}
 	if delta[2] == keysDeltaKind {
@@ -142,7 +121,7 @@ func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte)
 		keyBytes = int(input.readUvarint(maxFanout * MaxKeyBytes))
 	}
 	if input.hasFailed || link.changedMask|link.keptMask == 0 || link.insertedMask&^link.changedMask != 0 || delta[2] == keysDeltaKind && link.keptMask == 0 {
-		return fmt.Errorf("%w: invalid delta header %+v", ErrCorruptNode, link)
+		return nil, fmt.Errorf("%w: invalid delta header %+v", ErrCorruptNode, link)
 	}
 	if !d.hasBase(link.locator) {
 		record, err := readRecord(records, link.locator)
@@ -150,31 +129,31 @@ func (d *nodeDecoder) applyDelta(node *Node, records RecordReader, delta []byte)
 			err = d.decodeBase(record, link.locator)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	base, count := &d.base, d.base.getLength()
+	base, count := d.base, d.base.getLength()
 	if link.keptMask != 0 {
 		count = bits.OnesCount64(link.keptMask) + bits.OnesCount64(link.insertedMask)
 	}
 	if delta[1] != base.level || count > maxFanout || bits.Len64(link.changedMask) > count || bits.Len64(link.keptMask) > base.getLength() {
-		return fmt.Errorf("%w: a delta on level %d with masks %+v does not fit its base on level %d with %d entries",
+		return nil, fmt.Errorf("%w: a delta on level %d with masks %+v does not fit its base on level %d with %d entries",
 			ErrCorruptNode, delta[1], link, base.level, base.count)
 	}
 	if link.keptMask == 0 {
-		node.copyFrom(base)
+		node = cloneNode(buffer, base)
 		for previousLocator, mask := Locator(0), link.changedMask; mask != 0; mask &= mask - 1 {
 			input.readValue(node, bits.TrailingZeros64(mask), &previousLocator)
 		}
 	} else {
-		node.resetEntries(base.level, count, keyBytes)
+		node = startNode(buffer, base.level, count, keyBytes)
 		input.mergeEntries(node, base, link)
 	}
 	if input.hasFailed || input.getUnreadLength() > 0 {
-		return fmt.Errorf("%w: a delta is truncated, has a field out of range or has %d trailing bytes", ErrCorruptNode, input.getUnreadLength())
+		return nil, fmt.Errorf("%w: a delta is truncated, has a field out of range or has %d trailing bytes", ErrCorruptNode, input.getUnreadLength())
 	}
-	node.setBase(link)
-	return nil
+	*node.getBase() = link
+	return node, nil
 }
 
 // mergeEntries fills node, which has been reset, from base and from the entries of a delta.
@@ -200,14 +179,15 @@ func (d *decoder) mergeEntries(node, base *Node, link baseLink) {
 		if link.changedMask>>index&1 != 0 {
 			d.readValue(node, index, &previousLocator)
 		} else {
-			*node.getEntryHash(index), *node.getMetadata(index) = *base.getEntryHash(baseIndex), *base.getMetadata(baseIndex)
+			*node.getEntryHash(index) = *base.getEntryHash(baseIndex)
+			copy(node.getMetadata(index, index+1), base.getMetadata(baseIndex, baseIndex+1))
 		}
 	}
 	d.finishKeys(node)
 }
 
 func (n *Node) hasKeySpace(index, length int) bool {
-	return n.getKeyOffset(index)+keyLengthBytes+length <= len(n.data)
+	return int(n.getOffsets()[index])+keyLengthBytes+length <= len(n.getKeys())
 }
 
 // readKey decodes the key of entry index into node. It must be greater than previousKey, unless index is 0.
@@ -227,7 +207,7 @@ func (d *decoder) readKey(node *Node, index int, previousKey []byte) []byte {
 
 // finishKeys completes node, or fails if its keys are shorter than the record stated.
 func (d *decoder) finishKeys(node *Node) {
-	if d.hasFailed || node.getKeyOffset(node.getLength()) != len(node.data) {
+	if d.hasFailed || int(node.getOffsets()[node.count]) != len(node.getKeys()) {
 		d.markFailed()
 		return
 	}
@@ -248,23 +228,23 @@ func readRecord(records RecordReader, locator Locator) ([]byte, error) {
 	return record, nil
 }
 
-func (n *Node) decodeFullRecord(record []byte) error {
+func decodeFullRecord(buffer *nodeBuffer, record []byte) (*Node, error) {
 	level, count, input := record[1], int(record[2]), decoder{data: record, offset: encodingHeaderBytes}
 	keyBytes := int(input.readUvarint(uint64(count * min(len(record), MaxKeyBytes))))
 	if input.hasFailed || level > maxLevel || count == 0 || count > maxFanout {
-		return fmt.Errorf("%w: invalid header with level %d and entry count %d", ErrCorruptNode, level, count)
+		return nil, fmt.Errorf("%w: invalid header with level %d and entry count %d", ErrCorruptNode, level, count)
 	}
-	n.resetEntries(level, count, keyBytes)
+	node := startNode(buffer, level, count, keyBytes)
 	var previousKey []byte
 	var previousLocator Locator
 	for index := 0; index < count && !input.hasFailed; index++ {
-		previousKey = input.readKey(n, index, previousKey)
-		input.readValue(n, index, &previousLocator)
+		previousKey = input.readKey(node, index, previousKey)
+		input.readValue(node, index, &previousLocator)
 	}
-	input.finishKeys(n)
+	input.finishKeys(node)
 	if input.hasFailed || input.getUnreadLength() != 0 {
-		return fmt.Errorf("%w: a record of %d entries is truncated, has a field out of range, keys out of order or %d trailing bytes",
+		return nil, fmt.Errorf("%w: a record of %d entries is truncated, has a field out of range, keys out of order or %d trailing bytes",
 			ErrCorruptNode, count, input.getUnreadLength())
 	}
-	return nil
+	return node, nil
 }

@@ -15,7 +15,7 @@ type Diff struct {
 	keyRange      Range
 	before, after diffCursor
 	// The memory of each cursor's current leaf.
-	beforeLeaf, afterLeaf Node
+	beforeLeaf, afterLeaf nodeBuffer
 	decoder               nodeDecoder
 	change                Change
 	keyBuffer             []byte // backs change.Key
@@ -131,7 +131,7 @@ func (d *Diff) skipEqualLeafEntries() {
 	d.before[len(d.before)-1].index, d.after[len(d.after)-1].index = before.index, after.index
 }
 
-func (d *Diff) descendCursor(cursor *diffCursor, leaf *Node) {
+func (d *Diff) descendCursor(cursor *diffCursor, buffer *nodeBuffer) {
 	parent, level := cursor.getTop()
 	switch {
 	case d.err != nil:
@@ -139,16 +139,18 @@ func (d *Diff) descendCursor(cursor *diffCursor, leaf *Node) {
 		node, err := readChild(d.reader, parent.node, parent.index)
 		d.pushNode(cursor, node, err)
 	default:
-		d.pushNode(cursor, leaf, d.decodeLeaf(leaf, parent))
+		leaf, err := d.decodeLeaf(buffer, parent)
+		d.pushNode(cursor, leaf, err)
 	}
 }
 
-func (d *Diff) decodeLeaf(leaf *Node, parent step) error {
+func (d *Diff) decodeLeaf(buffer *nodeBuffer, parent step) (*Node, error) {
 	locator := parent.node.getLocator(parent.index)
-	if err := d.decoder.decodeInto(leaf, d.reader, locator); err != nil {
-		return fmt.Errorf("read tree leaf at locator %d: %w", locator, err)
+	leaf, err := d.decoder.decodeNode(buffer, d.reader, locator)
+	if err != nil {
+		return nil, fmt.Errorf("read tree leaf at locator %d: %w", locator, err)
 	}
-	return checkChild(parent.node, parent.index, leaf)
+	return leaf, checkChild(parent.node, parent.index, leaf)
 }
 
 func (d *Diff) pushNode(cursor *diffCursor, node *Node, err error) {

@@ -74,7 +74,7 @@ func TestDiffEqualsBruteForce(t *testing.T) {
 func TestDiffWorkFollowsChangedKeys(t *testing.T) {
 	keys := generateSequentialKeys(50000)
 	random, f := newRandom(1), newFixture(t, keys)
-	from, height := f.flushTree(), int(f.tree.anchor.children[0].level)+1
+	from, height := f.flushTree(), int(f.getRootLevel())+1
 	countReads := func(from, to Ref, keyRange Range, expectedChanges int) int {
 		diff, initialReads := NewDiff(f.store, from, to, keyRange), f.store.readCount
 		require.Len(t, collectChanges(diff), expectedChanges)

@@ -33,9 +33,9 @@ const (
 // estimateEncodedSize estimates a full record. It depends on the keys only, so an update does not change it.
 func (n *Node) estimateEncodedSize() int {
 	if n.isPendingDelta {
-		return len(n.data)
+		return len(n.getPendingDelta())
 	}
-	keyBytes := len(n.data) - n.getKeysOffset() - 1
+	keyBytes := int(n.size) - n.getKeysOffset()
 	return keyBytes + int(n.prefixLength) + n.getLength()*(typicalEntryBytes-keyLengthBytes-int(n.prefixLength))
 }
 
@@ -45,12 +45,8 @@ func (n *Node) prefersDelta() bool {
 	return link.locator != 0 && link.changedMask|link.keptMask != 0 && 100*bits.OnesCount64(link.changedMask) <= maxDeltaPercent*n.getLength()
 }
 
-func (n *Node) countKeyBytes() int {
-	return len(n.data) - n.getKeysOffset() - 1 - keyLengthBytes*n.getLength()
-}
-
 func (n *Node) appendFullRecord(buffer []byte) []byte {
-	buffer = binary.AppendUvarint(append(buffer, encodingVersion, n.level, n.count), uint64(n.countKeyBytes()))
+	buffer = binary.AppendUvarint(append(buffer, encodingVersion, n.level, n.count), uint64(n.countKeyBytes(0, n.getLength())))
 	var previousLocator Locator
 	for index := range n.getLength() {
 		buffer = n.appendValue(n.appendKey(buffer, index), index, &previousLocator)
@@ -60,7 +56,7 @@ func (n *Node) appendFullRecord(buffer []byte) []byte {
 
 func (n *Node) appendDeltaRecord(buffer []byte) []byte {
 	link, kind := n.getBase(), byte(keysDeltaKind)
-	fields := []uint64{uint64(link.locator), link.changedMask, link.insertedMask, link.keptMask, uint64(n.countKeyBytes())}
+	fields := []uint64{uint64(link.locator), link.changedMask, link.insertedMask, link.keptMask, uint64(n.countKeyBytes(0, n.getLength()))}
 	if link.keptMask == 0 {
 		kind, fields = valuesDeltaKind, fields[:2]
 	}

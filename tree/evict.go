@@ -21,10 +21,10 @@ func (t *Tree) Evict(targetBytes int, writer NodeWriter) error {
 	defer e.releaseToPool()
 	// The first pass is partial, and one more follows the last leaf's eviction.
 	for range maxUseCount + 3 {
-		if t.memoryBytes <= targetBytes {
+		if t.MemoryBytes() <= targetBytes {
 			break
 		}
-		isStopped, err := e.visitChild(step{t.anchor, 0}, t.evictionKey)
+		isStopped, err := e.visitChild(t.getRootEntry(), t.evictionKey)
 		if err != nil {
 			return t.discardContents(err)
 		}
@@ -32,6 +32,7 @@ func (t *Tree) Evict(targetBytes int, writer NodeWriter) error {
 			t.evictionKey = t.evictionKey[:0]
 		}
 	}
+	t.compactArena()
 	return nil
 }
 
@@ -43,21 +44,21 @@ type evictor struct {
 // visitChild evicts from the subtree of parent's entry, from startKey on. It reports whether it has
 // reached the target and set evictionKey.
 func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err error) {
-	t, node := e.tree, parent.getChild()
+	t, node := e.tree, e.tree.getChild(parent)
 	switch {
 	case node == nil:
 		return false, nil
 	case node.isPendingDelta:
 		if e.writer != nil && (e.hasExcessInternalNodes() || 3*t.pendingDeltaBytes > 2*(e.targetBytes-t.internalBytes)) {
-			err = e.flushSubtree(parent.node, parent.index)
+			err = e.flushSubtree(parent)
 		}
 		return false, err
 	case node.level == 0:
 		return false, e.visitLeaf(parent, node)
 	}
-	t.prefetchHeaders(node.children)
+	t.prefetchHeaders(node)
 	for index := node.searchKey(startKey); index < node.getLength(); index++ {
-		if node.level == 1 && t.memoryBytes <= e.targetBytes {
+		if node.level == 1 && t.MemoryBytes() <= e.targetBytes {
 			t.evictionKey = append(t.evictionKey[:0], node.getKey(index)...)
 			return true, nil
 		}
@@ -80,28 +81,27 @@ func (e *evictor) visitLeaf(parent step, leaf *Node) error {
 		leaf.useCount--
 		return nil
 	}
-	// The leaf is not in the CPU cache, and the next load reuses its memory.
-	e.tree.prefetchSum += readCacheLines(leaf.data)
+	if leaf.isDirty {
+		prefetchBytes(leaf.getBytes())
+	}
 	if !leaf.isDirty || !leaf.prefersDelta() {
 		return e.dropChild(parent)
 	}
 	e.record = leaf.appendDeltaRecord(e.record[:0])
-	pending := allocateLeaf(len(e.record))
-	copy(pending.data, e.record)
-	pending.isPendingDelta = true
 	e.tree.removeChild(parent)
-	parent.node.children[parent.index] = pending
-	e.tree.countMemory(pending, +1)
-	e.tree.markDirty(pending)
+	pending := e.tree.allocateNode(Node{size: uint32(headerBytes + len(e.record)), isDirty: true, isPendingDelta: true})
+	copy(pending.getPendingDelta(), e.record)
+	parent.setChild(pending)
+	e.tree.countNode(pending, +1)
 	return nil
 }
 
 // dropChild releases a node without loaded children. It keeps a dirty one if there is no writer.
 func (e *evictor) dropChild(parent step) error {
-	if parent.getChild().isDirty && e.writer == nil {
+	if e.tree.getChild(parent).isDirty && e.writer == nil {
 		return nil
 	}
-	err := e.flushSubtree(parent.node, parent.index)
+	err := e.flushSubtree(parent)
 	if err == nil {
 		e.tree.removeChild(parent)
 	}

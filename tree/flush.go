@@ -16,9 +16,10 @@ func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
 	t.rehashNodes()
 	f := newFlusher(t, writer)
 	defer f.releaseToPool()
-	if err := f.flushSubtree(t.anchor, 0); err != nil {
+	if err := f.flushSubtree(t.getRootEntry()); err != nil {
 		return Ref{}, t.discardContents(err)
 	}
+	t.compactArena()
 	return t.anchor.getRef(0), nil
 }
 
@@ -30,7 +31,7 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 		return nil, t.failure
 	}
 	t.rehashNodes()
-	root, f := t.anchor.children[0], newFlusher(t, writer)
+	root, f := t.getChild(t.getRootEntry()), newFlusher(t, writer)
 	defer f.releaseToPool()
 	if root == nil || root.level < 2 {
 		return nil, nil
@@ -39,7 +40,9 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 	if err != nil {
 		return nil, t.discardContents(err)
 	}
-	return slices.Clip(bytes.Clone(nextKey)), nil
+	nextKey = slices.Clip(bytes.Clone(nextKey))
+	t.compactArena()
+	return nextKey, nil
 }
 
 type flusher struct {
@@ -63,55 +66,48 @@ func (f *flusher) releaseToPool() {
 
 func (f *flusher) flushLowLevels(parent *Node, startKey []byte, targetDirtyBytes int) (nextKey []byte, err error) {
 	for index := parent.searchKey(startKey); index < parent.getLength() && nextKey == nil && err == nil; index++ {
-		switch child := parent.children[index]; {
+		switch child := f.tree.getChild(step{parent, index}); {
 		case child == nil || !child.isDirty:
 		case child.level > 1:
 			nextKey, err = f.flushLowLevels(child, startKey, targetDirtyBytes)
 		case f.tree.dirtyBytes <= targetDirtyBytes:
 			nextKey = parent.getKey(index)
 		default:
-			err = f.flushSubtree(parent, index)
+			err = f.flushSubtree(step{parent, index})
 		}
 	}
 	return nextKey, err
 }
 
-// flushSubtree writes child index of parent and its descendants, if they are dirty.
-func (f *flusher) flushSubtree(parent *Node, index int) error {
-	node := parent.children[index]
+// flushSubtree writes the child of parent and its descendants, if they are dirty.
+func (f *flusher) flushSubtree(parent step) error {
+	node := f.tree.getChild(parent)
 	if node == nil || !node.isDirty {
 		return nil
 	}
-	var buffer [maxFanout]*Node
-	dirtyChildren := buffer[:0]
-	for _, child := range node.children {
-		if child != nil && child.isDirty {
-			dirtyChildren = append(dirtyChildren, child)
-		}
-	}
-	f.tree.prefetchNodes(dirtyChildren, prefetchForUpdate)
-	for childIndex := range node.children {
-		if err := f.flushSubtree(node, childIndex); err != nil {
+	f.tree.prefetchDirtyChildren(node)
+	for index := range node.getChildren() {
+		if err := f.flushSubtree(step{node, index}); err != nil {
 			return err
 		}
 	}
 	locator, err := f.writeNode(node)
 	if err != nil {
-		return fmt.Errorf("write tree node %s: %w", parent.getEntryHash(index), err)
+		return fmt.Errorf("write tree node %s: %w", parent.node.getEntryHash(parent.index), err)
 	}
-	parent.setLocator(index, locator)
-	parent.markChanged(index)
+	parent.node.setLocator(parent.index, locator)
+	parent.node.markChanged(parent.index)
 	node.isDirty = false
 	f.tree.dirtyBytes -= node.estimateEncodedSize()
 	if node.isPendingDelta {
-		f.tree.removeChild(step{parent, index})
+		f.tree.removeChild(parent)
 	}
 	return nil
 }
 
 func (f *flusher) writeNode(node *Node) (Locator, error) {
 	if node.isPendingDelta {
-		return f.writer.WriteNode(node.data)
+		return f.writer.WriteNode(node.getPendingDelta())
 	}
 	if node.count == 0 {
 		return 0, nil
@@ -122,6 +118,6 @@ func (f *flusher) writeNode(node *Node) (Locator, error) {
 	}
 	f.record = node.appendFullRecord(f.record[:0])
 	locator, err := f.writer.WriteNode(f.record)
-	node.setBase(baseLink{locator: locator})
+	*node.getBase() = baseLink{locator: locator}
 	return locator, err
 }

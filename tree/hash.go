@@ -22,16 +22,18 @@ const (
 // Hash is the SHA-256 digest of a value or of a tree node. Its text form is hexadecimal.
 type Hash [HashSize]byte
 
-var emptyRoot = buildNode(0, nil).Hash()
+var emptyRoot = buildNode(new(nodeBuffer), 0, nil).Hash()
 
 // EmptyRoot returns the root hash of a tree without keys.
 func EmptyRoot() Hash { return emptyRoot }
 
 // HashValue returns the hash that a leaf stores for value. It does not allocate.
-func HashValue(value []byte) (hash Hash) {
+func HashValue(value []byte) Hash { return hashInDomain(valueDomain, value) }
+
+func hashInDomain(domain byte, data []byte) (hash Hash) {
 	digest := sha256.New()
-	digest.Write([]byte{valueDomain})
-	digest.Write(value)
+	digest.Write([]byte{domain})
+	digest.Write(data)
 	digest.Sum(hash[:0])
 	return hash
 }

@@ -8,50 +8,80 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
 )
 
-// nodeLoad is a child that is absent or a pending delta, and the node that has been read for it.
+const (
+	// maxVerifiedNodes is the number of nodes that are hashed together.
+	maxVerifiedNodes = 64
+	// maxReusedLoadBytes bounds the buffer that a pooled nodeLoad keeps.
+	maxReusedLoadBytes = 8 << 10
+)
+
+// nodeLoad is a child that is absent or a pending delta, and the node that has been read for it into buffer.
 type nodeLoad struct {
 	step
-	child *Node
+	child  *Node
+	buffer nodeBuffer
+}
+
+// appendLoad reuses the buffers that clearLoads has kept.
+func appendLoad(loads []nodeLoad, parent step) []nodeLoad {
+	loads = slices.Grow(loads, 1)[:len(loads)+1]
+	loads[len(loads)-1].step = parent
+	return loads
+}
+
+func clearLoads(loads []nodeLoad) []nodeLoad {
+	for index := range loads {
+		if load := &loads[index]; 8*len(load.buffer.words) <= maxReusedLoadBytes {
+			*load = nodeLoad{buffer: load.buffer}
+		} else {
+			*load = nodeLoad{}
+		}
+	}
+	return loads[:0]
 }
 
 func (t *Tree) loadRoot() (*Node, error) {
 	if t.failure != nil {
 		return nil, t.failure
 	}
-	if t.anchor.children[0] == nil && t.anchor.getRef(0).IsEmpty() {
-		t.installChild(step{t.anchor, 0}, buildNode(0, nil))
+	if root := t.getRootEntry(); root.getChildBlock() == 0 && t.anchor.getRef(0).IsEmpty() {
+		root.setChild(buildNode(t, 0, nil))
 	}
-	return t.loadChild(t.anchor, 0)
+	return t.loadChild(t.getRootEntry())
 }
 
-func (t *Tree) loadChild(parent *Node, index int) (*Node, error) {
-	if child := parent.children[index]; child != nil && !child.isPendingDelta {
+func (t *Tree) loadChild(parent step) (*Node, error) {
+	if child := t.getChild(parent); child != nil && !child.isPendingDelta {
 		return child, nil
 	}
-	child, err := t.readChild(parent, index)
-	if err == nil {
-		t.installChild(step{parent, index}, child)
+	deferred := deferredLookupsPool.Get().(*deferredLookups)
+	defer deferred.releaseToPool()
+	deferred.loads = appendLoad(deferred.loads, parent)
+	if err := t.loadChildren(deferred.loads); err != nil {
+		return nil, err
 	}
-	return child, err
+	return t.getChild(parent), nil
 }
 
-// installChild attaches a node that has been read, unless the child has been loaded meanwhile.
-func (t *Tree) installChild(parent step, child *Node) {
-	if previous := parent.getChild(); previous != nil {
-		if !previous.isPendingDelta {
-			return
+// loadChildren attaches the nodes of loads, which may repeat one.
+func (t *Tree) loadChildren(loads []nodeLoad) error {
+	if err := t.readChildren(loads); err != nil {
+		return err
+	}
+	for index := range loads {
+		load := &loads[index]
+		if previous := t.getChild(load.step); previous != nil {
+			if !previous.isPendingDelta {
+				continue
+			}
+			t.removeChild(load.step)
+			load.child.isDirty = true
 		}
-		t.removeChild(parent)
-		t.markDirty(child)
+		child := cloneNode(t, load.child)
+		load.setChild(child)
+		t.countNode(child, +1)
 	}
-	parent.node.children[parent.index] = child
-	t.countMemory(child, +1)
-}
-
-func (t *Tree) readChild(parent *Node, index int) (*Node, error) {
-	loads := []nodeLoad{{step: step{parent, index}}}
-	err := t.readChildren(loads)
-	return loads[0].child, err
+	return nil
 }
 
 // readChildren sets the child of each load to a verified node, and does not modify the tree.
@@ -60,9 +90,9 @@ func (t *Tree) readChildren(loads []nodeLoad) error {
 		l := loaderPool.Get().(*loader)
 		defer loaderPool.Put(l)
 		l.forgetBase()
-		for batch := range slices.Chunk(loads[start:end], len(l.sums)) {
+		for batch := range slices.Chunk(loads[start:end], maxVerifiedNodes) {
 			for index := range batch {
-				if err := l.decodeChild(records, &batch[index]); err != nil {
+				if err := l.decodeChild(records, &batch[index], t.getChild(batch[index].step)); err != nil {
 					return batch[index].wrapError(err)
 				}
 			}
@@ -81,26 +111,21 @@ func (l *nodeLoad) wrapError(err error) error {
 // loader holds the temporary state of one goroutine that reads nodes.
 type loader struct {
 	nodeDecoder
-	decoded  Node
-	messages [maxPrefetchedNodes]batchhash.Message
-	sums     [maxPrefetchedNodes]Hash
+	messages [maxVerifiedNodes]batchhash.Message
+	sums     [maxVerifiedNodes]Hash
 }
 
 var loaderPool = sync.Pool{New: func() any { return new(loader) }}
 
-func (l *loader) decodeChild(records RecordReader, load *nodeLoad) (err error) {
-	node := &l.decoded
-	if pending := load.getChild(); pending != nil {
-		err = l.applyDelta(node, records, pending.data)
+// decodeChild takes the pending delta of the child, or nil.
+func (l *loader) decodeChild(records RecordReader, load *nodeLoad, pending *Node) (err error) {
+	if pending != nil {
+		load.child, err = l.applyDelta(&load.buffer, records, pending.getPendingDelta())
 	} else {
-		node, err = l.decodeNode(node, records, load.node.getLocator(load.index))
+		load.child, err = l.decodeNode(&load.buffer, records, load.node.getLocator(load.index))
 	}
-	if err != nil {
+	if err != nil || load.node.level == anchorLevel {
 		return err
-	}
-	load.child = cloneNode(node)
-	if load.node.level == anchorLevel {
-		return nil
 	}
 	return checkChild(load.node, load.index, load.child)
 }
@@ -109,16 +134,17 @@ func (l *loader) decodeChild(records RecordReader, load *nodeLoad) (err error) {
 func (l *loader) verifyHashes(loads []nodeLoad) error {
 	messages := l.messages[:len(loads)]
 	defer clear(messages)
-	for index, load := range loads {
-		messages[index], load.child.hasKeysHash = load.child.getKeysMessage(), true
+	for index := range loads {
+		child := loads[index].child
+		messages[index], child.hasKeysHash = child.getKeysMessage(), true
 	}
 	batchhash.ComputeSums(messages)
-	for index, load := range loads {
-		messages[index] = makeMessage(nodeDomain, load.child.getImage(), &l.sums[index])
+	for index := range loads {
+		messages[index] = loads[index].child.getImageMessage(&l.sums[index])
 	}
 	batchhash.ComputeSums(messages)
-	for index, load := range loads {
-		if l.sums[index] != *load.node.getEntryHash(load.index) {
+	for index := range loads {
+		if load := &loads[index]; l.sums[index] != *load.node.getEntryHash(load.index) {
 			return load.wrapError(fmt.Errorf("%w: actual hash %s", ErrCorruptNode, l.sums[index]))
 		}
 	}

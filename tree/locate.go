@@ -1,32 +1,35 @@
 package tree
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
 
-const (
-	pathIndexBits = 6 // holds an entry index, which is less than maxFanout
-	maxPathNodes  = 64 / pathIndexBits
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
-// Path is the position of an existing key in the Tree that returned it. It saves Apply the search
+// Path is the position of a key, present or absent, in the Tree that returned it. It saves Apply the search
 // for that key, and is ignored once the tree has gained or lost a key. The zero Path is always ignored.
 type Path struct {
-	indexes     uint64 // the entry index on each level, starting with the leaf in the lowest bits
 	keysVersion uint64
+	indexes     [maxLevel + 1]uint8 // the entry index on each level
+	isFound     bool
 }
-
-func (p Path) getIndex(level uint8) int { return int(p.indexes >> (pathIndexBits * level) % maxFanout) }
 
 // Lookup is one key of GetBatch, and its result.
 type Lookup struct {
 	Key   []byte
 	Found bool
-	// Value and Path are zero unless Found.
+	// Value is zero unless Found.
 	Value Value
 	Path  Path
 }
 
-// absentNode stands for a node that is not loaded during a descent. It is never modified.
-var absentNode = &Node{isPendingDelta: true}
+// cursor is the state of one Lookup during a descent.
+type cursor struct {
+	// node is nil if it is not loaded. Its entry in parent is in the Lookup's Path.
+	node, parent *Node
+	low, high    uint8 // the result of node.searchHeads
+}
 
 // deferredLookups holds the lookups of one GetBatch that wait for a node.
 type deferredLookups struct {
@@ -51,33 +54,37 @@ func (t *Tree) GetBatch(lookups []Lookup) error {
 // lookUpKeys adds useCount to the leaves that are loaded. A leaf that it reads starts at 0, so one
 // that is used only once is evicted first.
 func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
-	var nodes [maxPrefetchedNodes]*Node
-	var parents [maxPrefetchedNodes]step
+	var buffer [maxStageLength]cursor
 	var deferred *deferredLookups
-	for start := 0; start < len(lookups); start += len(nodes) {
-		batch := lookups[start:min(start+len(nodes), len(lookups))]
-		t.descendBatch(root, batch, nodes[:len(batch)], &parents)
-		for index, leaf := range nodes[:len(batch)] {
-			if !leaf.isPendingDelta {
-				leaf.useCount = min(leaf.useCount+useCount, maxUseCount)
-				t.finishLookup(&batch[index], leaf, root.level)
+	prefetch.ReadFrom(root, wholeNodeBytes)
+	for start := 0; start < len(lookups); start += len(buffer) {
+		stage := lookups[start:min(start+len(buffer), len(lookups))]
+		cursors := buffer[:len(stage)]
+		for index := range cursors {
+			cursors[index] = cursor{node: root}
+		}
+		for range root.level {
+			t.descendLevel(stage, cursors)
+		}
+		searchLeaves(stage, cursors, useCount)
+		for index := range cursors {
+			c, lookup := &cursors[index], &stage[index]
+			if c.node != nil {
+				t.finishLookup(lookup, c)
 				continue
 			}
 			if deferred == nil {
 				deferred = deferredLookupsPool.Get().(*deferredLookups)
 			}
-			deferred.addLookup(start+index, batch[index].Key, parents[index])
+			deferred.addLookup(start+index, lookup.Key, step{c.parent, int(lookup.Path.indexes[c.parent.level])})
 		}
 	}
 	if deferred == nil {
 		return nil
 	}
 	defer deferred.releaseToPool()
-	if err := t.readChildren(deferred.loads); err != nil {
+	if err := t.loadChildren(deferred.loads); err != nil {
 		return err
-	}
-	for _, load := range deferred.loads {
-		t.installChild(load.step, load.child)
 	}
 	err := t.lookUpKeys(root, deferred.retries, 0)
 	for retryIndex, index := range deferred.indexes {
@@ -86,55 +93,85 @@ func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
 	return err
 }
 
+// descendLevel moves cursors from internal nodes to their children, which it prefetches.
+func (t *Tree) descendLevel(stage []Lookup, cursors []cursor) {
+	var undecidedMask uint64
+	for index := range cursors {
+		c, lookup := &cursors[index], &stage[index]
+		if c.node == nil {
+			continue
+		}
+		low, high := c.node.searchHeads(lookup.Key)
+		if low == high {
+			t.descendCursor(lookup, c, low)
+			continue
+		}
+		if index == 0 || c.node != cursors[index-1].node {
+			c.node.prefetchKeys()
+		}
+		c.low, c.high, undecidedMask = uint8(low), uint8(high), undecidedMask|1<<index
+	}
+	for ; undecidedMask != 0; undecidedMask &= undecidedMask - 1 {
+		index := bits.TrailingZeros64(undecidedMask)
+		c, lookup := &cursors[index], &stage[index]
+		entryIndex, _ := c.node.searchRange(lookup.Key, int(c.low), int(c.high))
+		t.descendCursor(lookup, c, entryIndex)
+	}
+}
+
+// descendCursor takes the last child for a key that is greater than all others.
+func (t *Tree) descendCursor(lookup *Lookup, c *cursor, entryIndex int) {
+	parent := step{c.node, min(entryIndex, c.node.getLength()-1)}
+	lookup.Path.indexes[parent.node.level] = uint8(parent.index)
+	c.parent, c.node = parent.node, t.getChild(parent)
+	switch {
+	case c.node == nil:
+	case parent.node.level == 1:
+		prefetch.ReadFrom(c.node, leafSearchBytes)
+	default:
+		prefetch.ReadFrom(c.node, internalSearchBytes)
+	}
+}
+
+// searchLeaves prefetches the entries that finishLookup reads.
+func searchLeaves(stage []Lookup, cursors []cursor, useCount uint8) {
+	for index := range cursors {
+		c := &cursors[index]
+		if c.node == nil || c.node.isPendingDelta {
+			c.node = nil
+			continue
+		}
+		c.node.useCount = min(c.node.useCount+useCount, maxUseCount)
+		low, high := c.node.searchHeads(stage[index].Key)
+		if c.low, c.high = uint8(low), uint8(high); high-low > 1 {
+			c.node.prefetchKeys()
+		} else if low < high {
+			prefetchBytes(c.node.getKey(low))
+			c.node.prefetchValue(low)
+		}
+	}
+}
+
+func (t *Tree) finishLookup(lookup *Lookup, c *cursor) {
+	index, found := c.node.searchRange(lookup.Key, int(c.low), int(c.high))
+	lookup.Found, lookup.Path.isFound, lookup.Path.indexes[0], lookup.Path.keysVersion = found, found, uint8(index), t.keysVersion
+	if found {
+		c.node.readValue(index, &lookup.Value)
+	} else {
+		lookup.Value = Value{}
+	}
+}
+
 func (d *deferredLookups) addLookup(index int, key []byte, parent step) {
 	// Sorted keys load a node once. Others may load it twice, and the second copy is dropped.
 	if len(d.loads) == 0 || d.loads[len(d.loads)-1].step != parent {
-		d.loads = append(d.loads, nodeLoad{step: parent})
+		d.loads = appendLoad(d.loads, parent)
 	}
 	d.indexes, d.retries = append(d.indexes, index), append(d.retries, Lookup{Key: key})
 }
 
 func (d *deferredLookups) releaseToPool() {
 	clear(d.retries)
-	clear(d.loads)
-	d.indexes, d.retries, d.loads = d.indexes[:0], d.retries[:0], d.loads[:0]
+	d.indexes, d.retries, d.loads = d.indexes[:0], d.retries[:0], clearLoads(d.loads)
 	deferredLookupsPool.Put(d)
-}
-
-func (t *Tree) finishLookup(lookup *Lookup, leaf *Node, rootLevel uint8) {
-	entryIndex := leaf.searchKey(lookup.Key)
-	lookup.Found = leaf.hasKeyAt(entryIndex, lookup.Key)
-	if lookup.Found {
-		lookup.Value = leaf.getValue(entryIndex)
-	}
-	if lookup.Found && rootLevel < maxPathNodes {
-		lookup.Path = Path{lookup.Path.indexes<<pathIndexBits | uint64(entryIndex), t.keysVersion}
-	} else {
-		lookup.Path = Path{}
-	}
-}
-
-// descendBatch sets nodes to the leaves of the keys, and parents to their entries. Where a node on
-// the way is not loaded, they are a pending delta or absentNode, and its entry.
-func (t *Tree) descendBatch(root *Node, batch []Lookup, nodes []*Node, parents *[maxPrefetchedNodes]step) {
-	for index := range batch {
-		nodes[index], batch[index] = root, Lookup{Key: batch[index].Key}
-	}
-	t.prefetchNodes(nodes, prefetchForSearch)
-	for range root.level {
-		for index, node := range nodes {
-			if node == absentNode {
-				continue
-			}
-			lookup := &batch[index]
-			entryIndex := min(node.searchKey(lookup.Key), node.getLength()-1)
-			lookup.Path.indexes = lookup.Path.indexes<<pathIndexBits | uint64(entryIndex)
-			parents[index] = step{node, entryIndex}
-			nodes[index] = node.children[entryIndex]
-			if nodes[index] == nil {
-				nodes[index] = absentNode
-			}
-		}
-		t.prefetchNodes(nodes, prefetchForSearch)
-	}
 }

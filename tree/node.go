@@ -7,132 +7,55 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"unsafe"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/arena"
 	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 )
 
-const (
-	nodeStructBytes = int(unsafe.Sizeof(Node{}))
-	pointerBytes    = 8
-
-	metadataBytes    = 13           // locator, size and depth of one entry
-	keysHashOffset   = 3            // within the image
-	imageHeaderBytes = 3 + HashSize // domain, level, entry count and keys hash
-	keyLengthBytes   = 2
-)
-
-// Node is a decoded tree node. A Node returned by DecodeNode is immutable and safe for concurrent use.
-//
-// Entry i of a leaf (level 0) is a key and its Value. Entry i of an internal node is the last key,
-// the hash and the locator of child i.
-type Node struct {
-	// data holds all entries without pointers. For n entries, its sections are:
-	//
-	//	heads       4n        the 4 key bytes after the common prefix, for search
-	//	offsets     4n + 4    the offset of each length-prefixed key in data, then len(data)
-	//	priorities  4n        valid if hasPriorities
-	//	base        32        a baseLink
-	//	metadata    13n
-	//	image       35 + 32n  the SHA-256 input of the node hash
-	//	keys        the rest  the SHA-256 input of the keys hash
-	//
-	// The last key of a node never changes, and neither does any key of an internal node.
-	data         []byte
-	prefixLength uint8 // length of a prefix that all keys share
-	level        uint8
-	count        uint8
-
-	// The remaining fields are used only in the private copies that a Tree owns.
-	hasKeysHash   bool // the image contains the keys hash
-	hasPriorities bool
-	isDirty       bool // differs from storage; implies that the parent is dirty
-	// isPendingDelta marks an evicted dirty leaf: count is 0, and data is its unwritten delta record.
-	isPendingDelta bool
-	useCount       uint8   // of a leaf: raised by lookups, lowered by Evict
-	staleMask      uint64  // bit i: the hash of child i is outdated; implies the same bit for this node in its parent
-	children       []*Node // nil in a leaf; children[i] is nil if it is not loaded, which implies that it is clean
-}
-
 // entry is the unpacked form of a node entry.
 type entry struct {
-	key     []byte
-	value   Value
-	child   *Node
-	isStale bool // value.Hash is not the hash of child
-}
-
-func (n *Node) getLength() int           { return int(n.count) }
-func (n *Node) getPrioritiesOffset() int { return 8*n.getLength() + 4 }
-func (n *Node) getBaseOffset() int       { return 12*n.getLength() + 4 }
-func (n *Node) getMetadataOffset() int   { return 12*n.getLength() + 4 + baseBytes }
-func (n *Node) getImageOffset() int      { return (12+metadataBytes)*n.getLength() + 4 + baseBytes }
-func (n *Node) getKeysOffset() int {
-	return n.getImageOffset() + imageHeaderBytes + HashSize*n.getLength()
-}
-func (n *Node) getImage() []byte   { return n.data[n.getImageOffset():n.getKeysOffset()] }
-func (n *Node) getLastKey() []byte { return n.getKey(n.getLength() - 1) }
-
-// getKeyOffset returns the offset in data of the length of key index, which may be the entry count.
-func (n *Node) getKeyOffset(index int) int {
-	return int(binary.LittleEndian.Uint32(n.data[4*(n.getLength()+index):]))
-}
-
-// appendPriorities appends the priorities of the entries in [start, end), computing them on first use.
-func (n *Node) appendPriorities(priorities []uint32, start, end int) []uint32 {
-	stored := n.data[n.getPrioritiesOffset():]
-	if !n.hasPriorities {
-		for index := range n.getLength() {
-			binary.LittleEndian.PutUint32(stored[4*index:], computePriority(n.level, n.getKey(index)))
-		}
-		n.hasPriorities = true
-	}
-	for index := start; index < end; index++ {
-		priorities = append(priorities, binary.LittleEndian.Uint32(stored[4*index:]))
-	}
-	return priorities
-}
-
-func (n *Node) setPriorities(priorities []uint32) {
-	stored := n.data[n.getPrioritiesOffset():]
-	for index, priority := range priorities {
-		binary.LittleEndian.PutUint32(stored[4*index:], priority)
-	}
-	n.hasPriorities = true
+	key   []byte
+	value Value
 }
 
 func (n *Node) getKey(index int) []byte {
-	offsets := binary.LittleEndian.Uint64(n.data[4*(n.getLength()+index):])
-	return n.data[uint32(offsets)+keyLengthBytes : offsets>>32 : offsets>>32]
+	offsets := n.getOffsets()
+	end := offsets[index+1]
+	return n.getKeys()[offsets[index]+keyLengthBytes : end : end]
 }
 
-func (n *Node) getEntryHash(index int) *Hash {
-	return (*Hash)(n.data[n.getImageOffset()+imageHeaderBytes+HashSize*index:])
+func (n *Node) getLastKey() []byte { return n.getKey(n.getLength() - 1) }
+
+// countKeyBytes returns the total length of the keys in [start, end).
+func (n *Node) countKeyBytes(start, end int) int {
+	offsets := n.getOffsets()
+	return int(offsets[end]-offsets[start]) - keyLengthBytes*(end-start)
 }
 
-func (n *Node) getMetadata(index int) *[metadataBytes]byte {
-	return (*[metadataBytes]byte)(n.data[n.getMetadataOffset()+metadataBytes*index:])
-}
+func (n *Node) getEntryHash(index int) *Hash { return &n.getHashes()[index] }
 
 func (n *Node) getLocator(index int) Locator {
-	return Locator(binary.LittleEndian.Uint64(n.getMetadata(index)[:]))
+	return Locator(binary.LittleEndian.Uint64(n.getMetadata(index, index+1)))
 }
 
 func (n *Node) setLocator(index int, locator Locator) {
-	binary.LittleEndian.PutUint64(n.getMetadata(index)[:], uint64(locator))
+	binary.LittleEndian.PutUint64(n.getMetadata(index, index+1), uint64(locator))
 }
 
 func (n *Node) getRef(index int) Ref {
 	return Ref{Hash: *n.getEntryHash(index), Locator: n.getLocator(index)}
 }
 
-func (n *Node) getValue(index int) Value {
-	metadata := n.getMetadata(index)
-	return Value{
-		Hash:    *n.getEntryHash(index),
-		Locator: Locator(binary.LittleEndian.Uint64(metadata[:])),
-		Size:    binary.LittleEndian.Uint32(metadata[8:]),
-		Depth:   metadata[12],
+func (n *Node) getValue(index int) (value Value) {
+	n.readValue(index, &value)
+	return value
+}
+
+func (n *Node) readValue(index int, value *Value) {
+	metadata := n.getMetadata(index, index+1)
+	value.Hash, value.Locator, value.Size, value.Depth = *n.getEntryHash(index), Locator(binary.LittleEndian.Uint64(metadata)), 0, 0
+	if len(metadata) == leafMetadataBytes {
+		value.Size, value.Depth = binary.LittleEndian.Uint32(metadata[8:]), metadata[12]
 	}
 }
 
@@ -142,161 +65,95 @@ func (n *Node) setValue(index int, value *Value) {
 }
 
 func (n *Node) setMetadata(index int, locator Locator, size uint32, depth uint8) {
-	metadata := n.getMetadata(index)
-	binary.LittleEndian.PutUint64(metadata[:], uint64(locator))
-	binary.LittleEndian.PutUint32(metadata[8:], size)
-	metadata[12] = depth
-}
-
-func (n *Node) getEntry(index int) entry {
-	return entry{key: n.getKey(index), value: n.getValue(index), child: n.getLoadedChild(index), isStale: n.staleMask>>index&1 != 0}
-}
-
-func (n *Node) getLoadedChild(index int) *Node {
-	if n.children == nil {
-		return nil
+	metadata := n.getMetadata(index, index+1)
+	binary.LittleEndian.PutUint64(metadata, uint64(locator))
+	if len(metadata) == leafMetadataBytes {
+		binary.LittleEndian.PutUint32(metadata[8:], size)
+		metadata[12] = depth
 	}
-	return n.children[index]
 }
 
 func (n *Node) hasLoadedChild() bool {
-	return slices.ContainsFunc(n.children, func(child *Node) bool { return child != nil })
+	return slices.ContainsFunc(n.getChildren(), func(child arena.Block) bool { return child != 0 })
 }
 
 // Hash computes the hash of the node. It covers the level, the keys and the entry hashes, and not
 // the locators, sizes or depths, which need a checksum in storage.
 func (n *Node) Hash() Hash {
 	// The node may be shared, so the keys hash goes into a copy of the image.
-	image := append(make([]byte, 0, imageHeaderBytes+maxFanout*HashSize), n.getImage()...)
-	*(*Hash)(image[keysHashOffset:]) = sha256.Sum256(n.data[n.getKeysOffset():])
+	image := append(append(make([]byte, 0, 1+imageHeaderBytes+maxFanout*HashSize), nodeDomain), n.getImage()...)
+	*(*Hash)(image[1+keysHashOffset:]) = hashInDomain(keysDomain, n.getKeys())
 	return sha256.Sum256(image)
 }
 
-// MemorySize returns the approximate heap size of the node in bytes.
-func (n *Node) MemorySize() int { return nodeStructBytes + cap(n.data) + pointerBytes*len(n.children) }
+// MemorySize returns the heap size of the node in bytes.
+func (n *Node) MemorySize() int { return int(n.capacity) }
 
-func computeDataSize(count, keyBytes int) int {
-	return (&Node{count: uint8(count)}).getKeysOffset() + 1 + keyLengthBytes*count + keyBytes
+// startNode returns a node with space for count keys of keyBytes in total, without a base or loaded children. The
+// caller must fill the entries in order, with allocateKey and setValue or with copyEntries, and then call finishKeys.
+func startNode(allocator nodeAllocator, level uint8, count, keyBytes int) *Node {
+	node := allocator.allocateNode(computeHeader(level, count, keyBytes))
+	*node.getBase(), node.getOffsets()[0] = baseLink{}, 0
+	clear(node.getChildren())
+	return node
 }
-
-// resetEntries makes space for count keys of keyBytes in total, in the existing buffer if they fit.
-// The caller must call allocateKey for each index in order, and then finishKeys.
-func (n *Node) resetEntries(level uint8, count, keyBytes int) {
-	*n = Node{data: n.data, level: level, count: uint8(count)}
-	keysOffset := n.getKeysOffset()
-	if size := computeDataSize(count, keyBytes); size <= cap(n.data) {
-		n.data = n.data[:size]
-	} else {
-		n.data = allocateBytes(size)
-	}
-	n.data[keysOffset] = keysDomain
-	binary.LittleEndian.PutUint32(n.data[4*count:], uint32(keysOffset+1))
-	n.setBase(baseLink{})
-}
-
-// allocateBytes, unlike make, reports the allocator's size class as the capacity. MemorySize counts
-// it, and inserts use it.
-func allocateBytes(size int) []byte { return append([]byte(nil), make([]byte, size)...) }
 
 // allocateKey returns the buffer for key index.
 func (n *Node) allocateKey(index, length int) []byte {
-	offsets := n.data[4*(n.getLength()+index):]
-	start := int(binary.LittleEndian.Uint32(offsets)) + keyLengthBytes
-	binary.BigEndian.PutUint16(n.data[start-keyLengthBytes:], uint16(length))
-	binary.LittleEndian.PutUint32(offsets[4:], uint32(start+length))
-	return n.data[start : start+length]
+	offsets := n.getOffsets()
+	field := n.getKeys()[offsets[index]:][:keyLengthBytes+length]
+	binary.BigEndian.PutUint16(field, uint16(length))
+	offsets[index+1] = offsets[index] + uint32(len(field))
+	return field[keyLengthBytes:]
 }
 
-// finishKeys computes everything that is derived from the keys, except the priorities and the keys hash.
+// copyEntries fills the entries from index on with those in [start, end) of source, which is on the same level.
+func (n *Node) copyEntries(index int, source *Node, start, end int) {
+	offsets, sourceOffsets := n.getOffsets()[index:][:end-start+1], source.getOffsets()[start:end+1]
+	copy(n.getKeys()[offsets[0]:], source.getKeys()[sourceOffsets[0]:sourceOffsets[end-start]])
+	shift := offsets[0] - sourceOffsets[0]
+	for position, offset := range sourceOffsets {
+		offsets[position] = offset + shift
+	}
+	copy(n.getHashes()[index:], source.getHashes()[start:end])
+	copy(n.getMetadata(index, index+end-start), source.getMetadata(start, end))
+	if n.level > 0 {
+		copy(n.getChildren()[index:], source.getChildren()[start:end])
+		n.staleMask |= source.staleMask & getLowMask(end) >> start << index
+	}
+}
+
+// finishKeys completes the sections that depend on all keys.
 func (n *Node) finishKeys() {
 	image := n.getImage()
-	image[0], image[1], image[2] = nodeDomain, n.level, n.count
-	n.hasKeysHash = false
+	image[0], image[1] = n.level, n.count
 	if n.count == 0 {
 		return
 	}
-	n.prefixLength = uint8(min(byteprefix.CountShared(n.getKey(0), n.getLastKey()), math.MaxUint8))
-	for index := range n.getLength() {
-		binary.LittleEndian.PutUint32(n.data[4*index:], computeHead(n.getKey(index)[n.prefixLength:]))
+	prefixLength := min(byteprefix.CountShared(n.getKey(0), n.getLastKey()), math.MaxUint8)
+	n.prefixLength = uint8(prefixLength)
+	copy(n.getInlinePrefix()[:], n.getKey(0)[:prefixLength])
+	if n.level == 0 {
+		fillHeads(n.getLeafHeads(), n.getKeys(), n.getOffsets(), prefixLength)
+	} else {
+		fillHeads(n.getInternalHeads(), n.getKeys(), n.getOffsets(), prefixLength)
 	}
 }
 
 // buildNode packs entries, which have ascending keys, into a node.
-func buildNode(level uint8, entries []entry) *Node {
+func buildNode(allocator nodeAllocator, level uint8, entries []entry) *Node {
 	keyBytes := 0
 	for index := range entries {
 		keyBytes += len(entries[index].key)
 	}
-	var node *Node
-	if level == 0 {
-		node = allocateLeaf(computeDataSize(len(entries), keyBytes))
-	} else {
-		node = new(Node)
-	}
-	node.resetEntries(level, len(entries), keyBytes)
-	if level > 0 {
-		node.children = make([]*Node, len(entries))
-	}
+	node := startNode(allocator, level, len(entries), keyBytes)
 	for index := range entries {
 		source := &entries[index]
 		copy(node.allocateKey(index, len(source.key)), source.key)
 		node.setValue(index, &source.value)
-		if level > 0 {
-			node.children[index] = source.child
-		}
-		if source.isStale {
-			node.staleMask |= 1 << index
-		}
 	}
 	node.finishKeys()
 	return node
-}
-
-// computeHead returns the first 4 bytes of suffix, padded with zeros, as an integer with the same order.
-func computeHead(suffix []byte) uint32 {
-	if len(suffix) >= 4 {
-		return binary.BigEndian.Uint32(suffix)
-	}
-	var head uint32
-	for index, character := range suffix {
-		head |= uint32(character) << (24 - 8*index)
-	}
-	return head
-}
-
-// searchKey returns the index of the first key that is not less than key, or the entry count.
-func (n *Node) searchKey(key []byte) int {
-	count, prefixLength := n.getLength(), int(n.prefixLength)
-	if prefixLength > 0 {
-		prefix := n.data[n.getKeysOffset()+1+keyLengthBytes:][:prefixLength]
-		if !bytes.HasPrefix(key, prefix) {
-			if bytes.Compare(key, prefix) < 0 {
-				return 0
-			}
-			return count
-		}
-	}
-	// Count without branches the heads that are less than, and not greater than, the head of key.
-	head := uint64(computeHead(key[prefixLength:]))
-	low, high := 0, count
-	for heads := n.data[:4*count]; len(heads) >= 4; heads = heads[4:] {
-		candidate := uint64(binary.LittleEndian.Uint32(heads))
-		low += int((candidate - head) >> 63)
-		high -= int((head - candidate) >> 63)
-	}
-	for low < high {
-		middle := (low + high) / 2
-		if bytes.Compare(n.getKey(middle), key) < 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low
-}
-
-func (n *Node) hasKeyAt(index int, key []byte) bool {
-	return index < n.getLength() && bytes.Equal(n.getKey(index), key)
 }
 
 // readNode reads the stored node ref.

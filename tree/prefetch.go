@@ -1,70 +1,87 @@
 package tree
 
+import (
+	"math/bits"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+)
+
 const (
-	cacheLineBytes   = 64
+	cacheLineBytes = 64
+	// maxPrefetchBytes bounds one prefetch, because a node with long keys has megabytes.
 	maxPrefetchBytes = 2048
-	// maxPrefetchedNodes is the number of nodes that are visited together. They fit in the CPU cache.
-	maxPrefetchedNodes = 32
+	// maxStageLength is the number of keys that take each step of a descent together. The first one's cache
+	// misses then end before its next step, and the lines of all of them fit in the CPU cache.
+	maxStageLength = 64
 )
 
-// prefetchPurpose selects the sections of Node.data to prefetch.
-type prefetchPurpose uint8
-
+// The sizes of the first sections of a node with a typical entry count. A prefetch of those need not wait for the header.
 const (
-	prefetchForSearch prefetchPurpose = iota
-	prefetchForUpdate
+	childrenBytes = 3 * cacheLineBytes
+	// leafSearchBytes and internalSearchBytes cover what searchHeads reads, and the offsets or the children.
+	leafSearchBytes, internalSearchBytes = 4 * cacheLineBytes, 5 * cacheLineBytes
+	wholeNodeBytes                       = 24 * cacheLineBytes
 )
 
-// prefetchNodes reads one byte per cache line of nodes in tight loops, so that the cache misses overlap.
-func (t *Tree) prefetchNodes(nodes []*Node, purpose prefetchPurpose) {
-	var sum byte
-	for _, node := range nodes {
-		sum += node.count
+func prefetchBytes(data []byte) { prefetch.ReadSlice(data[:min(len(data), maxPrefetchBytes)]) }
+
+// prefetchValue prefetches the hash and the metadata of entry index.
+func (n *Node) prefetchValue(index int) {
+	prefetch.Read(n.getEntryHash(index))
+	prefetch.ReadSlice(n.getMetadata(index, index+1))
+}
+
+// prefetchKeys prefetches the offsets and the keys, and does not wait for the offsets.
+func (n *Node) prefetchKeys() {
+	prefetch.ReadSlice(n.getOffsets())
+	prefetchBytes(n.getKeys())
+}
+
+// prefetchSplice prefetches what spliceLeaf reads.
+func prefetchSplice(path []step) {
+	leaf := path[len(path)-1]
+	prefetchBytes(leaf.node.getBytes())
+	if len(path) > 1 && leaf.index < boundaryRadius {
+		path[len(path)-2].node.prefetchKeys()
 	}
-	var previous *Node
-	for _, node := range nodes {
-		switch {
-		case node == previous || node.isPendingDelta:
-		case purpose == prefetchForUpdate && node.level == 0:
-			sum += readCacheLines(node.data[node.getBaseOffset():node.getKeysOffset()])
-		case purpose == prefetchForUpdate:
-			sum += readCacheLines(node.getImage()) + countLoadedSamples(node.children)
-		case node.level == 0:
-			sum += readCacheLines(node.data)
+}
+
+// prefetchNeighbors prefetches the parent and the siblings of the leaf of path, which rechunking it reads.
+func (t *Tree) prefetchNeighbors(path []step) {
+	if len(path) == 1 {
+		return
+	}
+	leaf, parent := path[len(path)-1], path[len(path)-2]
+	prefetchBytes(parent.node.getBytes())
+	if parent.index > 0 && leaf.index < boundaryRadius {
+		prefetch.ReadFrom(t.getChild(step{parent.node, parent.index - 1}), wholeNodeBytes)
+	}
+	if parent.index+1 < parent.node.getLength() {
+		prefetch.ReadFrom(t.getChild(step{parent.node, parent.index + 1}), wholeNodeBytes)
+	}
+}
+
+// prefetchHeaders prefetches the header of each loaded child of parent.
+func (t *Tree) prefetchHeaders(parent *Node) {
+	for _, child := range parent.getChildren() {
+		if child != 0 {
+			prefetch.Read(t.getNode(child))
+		}
+	}
+}
+
+// prefetchDirtyChildren prefetches what writing the children of parent reads.
+func (t *Tree) prefetchDirtyChildren(parent *Node) {
+	t.prefetchHeaders(parent)
+	for index := range parent.getChildren() {
+		switch child := t.getChild(step{parent, index}); {
+		case child == nil || !child.isDirty:
+		case child.isPendingDelta || child.level > 0 || child.getBase().keptMask != 0 || !child.prefersDelta():
+			prefetchBytes(child.getBytes())
 		default:
-			sum += readCacheLines(node.data[:node.getPrioritiesOffset()]) + readCacheLines(node.data[node.getKeysOffset():]) +
-				countLoadedSamples(node.children)
-		}
-		previous = node
-	}
-	t.prefetchSum += sum
-}
-
-// prefetchHeaders reads the Node of each loaded child.
-func (t *Tree) prefetchHeaders(children []*Node) {
-	var sum byte
-	for _, child := range children {
-		if child != nil {
-			sum += child.count
+			for mask := child.getBase().changedMask; mask != 0; mask &= mask - 1 {
+				child.prefetchValue(bits.TrailingZeros64(mask))
+			}
 		}
 	}
-	t.prefetchSum += sum
-}
-
-func readCacheLines(data []byte) (sum byte) {
-	data = data[:min(len(data), maxPrefetchBytes)]
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum + data[len(data)-1]
-}
-
-// countLoadedSamples reads one pointer per cache line of children.
-func countLoadedSamples(children []*Node) (count byte) {
-	for index := 0; index < len(children); index += cacheLineBytes / pointerBytes {
-		if children[index] != nil {
-			count++
-		}
-	}
-	return count
 }

@@ -21,13 +21,13 @@ func (t *Tree) Prove(key []byte) (Proof, error) {
 	node, err := t.loadRoot()
 	for err == nil {
 		proof = append(proof, node.level, node.count)
-		proof = append(proof, node.data[node.getKeysOffset()+1:]...)
+		proof = append(proof, node.getKeys()...)
 		proof = append(proof, node.getImage()[imageHeaderBytes:]...)
 		index := node.searchKey(key)
 		if node.level == 0 || index == node.getLength() {
 			return slices.Clip(proof), nil
 		}
-		node, err = t.loadChild(node, index)
+		node, err = t.loadChild(step{node, index})
 	}
 	return nil, err
 }
@@ -44,11 +44,11 @@ func VerifyProof(root Hash, key []byte, proof Proof) (valueHash Hash, found bool
 		if input.hasFailed {
 			return Hash{}, false, fmt.Errorf("%w: node %d is truncated or malformed", ErrInvalidProof, depth)
 		}
-		node := buildNode(level, entries)
+		node := buildNode(new(nodeBuffer), level, entries)
 		if actual := node.Hash(); actual != expected {
 			return Hash{}, false, fmt.Errorf("%w: node %d: expected hash %s, actual %s", ErrInvalidProof, depth, expected, actual)
 		}
-		index := node.searchKey(key)
+		index, found := node.findKey(key)
 		if level > 0 && index < len(entries) {
 			expected = entries[index].value.Hash
 			continue
@@ -56,7 +56,7 @@ func VerifyProof(root Hash, key []byte, proof Proof) (valueHash Hash, found bool
 		if input.getUnreadLength() > 0 {
 			return Hash{}, false, fmt.Errorf("%w: %d trailing bytes", ErrInvalidProof, input.getUnreadLength())
 		}
-		if !node.hasKeyAt(index, key) {
+		if !found {
 			return Hash{}, false, nil
 		}
 		return entries[index].value.Hash, true, nil

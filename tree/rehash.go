@@ -9,11 +9,17 @@ import (
 )
 
 // maxHashBatch bounds the messages of one call to batchhash.
-const maxHashBatch = 256
+const maxHashBatch = 1024
+
+// staleNode is a node whose hash is outdated, and the address of that hash in its parent.
+type staleNode struct {
+	node *Node
+	hash *Hash
+}
 
 // rehasher holds the temporary state of one rehash.
 type rehasher struct {
-	stale    []step // the stale entries, in breadth-first order
+	stale    []staleNode // in breadth-first order
 	messages []batchhash.Message
 }
 
@@ -25,51 +31,57 @@ func (t *Tree) rehashNodes() {
 		return
 	}
 	r := rehasherPool.Get().(*rehasher)
-	r.appendStaleEntries(t.anchor)
+	r.appendStaleChildren(t, t.anchor)
 	var levelStarts [maxLevel + 2]int
 	levelCount := 0
 	for ; levelStarts[levelCount] < len(r.stale); levelCount++ {
 		levelStarts[levelCount+1] = len(r.stale)
-		for _, parent := range r.stale[levelStarts[levelCount]:] {
-			r.appendStaleEntries(parent.getChild())
+		for _, stale := range r.stale[levelStarts[levelCount]:] {
+			if stale.node.staleMask != 0 {
+				r.appendStaleChildren(t, stale.node)
+			}
+			if !stale.node.hasKeysHash {
+				r.addMessage(stale.node.getKeysMessage())
+				stale.node.hasKeysHash = true
+			}
 		}
 	}
-	for batch := range slices.Chunk(r.stale, maxHashBatch) {
-		for _, parent := range batch {
-			if node := parent.getChild(); !node.hasKeysHash {
-				r.messages = append(r.messages, node.getKeysMessage())
-				node.hasKeysHash = true
-			}
+	r.hashMessages()
+	for depth := levelCount - 1; depth >= 0; depth-- {
+		for _, stale := range r.stale[levelStarts[depth]:levelStarts[depth+1]] {
+			r.addMessage(stale.node.getImageMessage(stale.hash))
 		}
 		r.hashMessages()
-	}
-	for depth := levelCount - 1; depth >= 0; depth-- {
-		for batch := range slices.Chunk(r.stale[levelStarts[depth]:levelStarts[depth+1]], maxHashBatch) {
-			for _, parent := range batch {
-				r.messages = append(r.messages, makeMessage(nodeDomain, parent.getChild().getImage(), parent.node.getEntryHash(parent.index)))
-			}
-			r.hashMessages()
-		}
 	}
 	clear(r.stale)
 	r.stale = r.stale[:0]
 	rehasherPool.Put(r)
 }
 
-func (r *rehasher) appendStaleEntries(node *Node) {
-	for ; node.staleMask != 0; node.staleMask &= node.staleMask - 1 {
-		r.stale = append(r.stale, step{node, bits.TrailingZeros64(node.staleMask)})
+func (r *rehasher) appendStaleChildren(t *Tree, node *Node) {
+	children, hashes := node.getChildren(), node.getHashes()
+	r.stale = slices.Grow(r.stale, bits.OnesCount64(node.staleMask))
+	for mask := node.staleMask; mask != 0; mask &= mask - 1 {
+		index := bits.TrailingZeros64(mask)
+		r.stale = append(r.stale, staleNode{t.getNode(children[index]), &hashes[index]})
 	}
-}
-
-// makeMessage does not read input, which starts with domain, because that would wait for a cache miss.
-func makeMessage(domain byte, input []byte, sum *Hash) batchhash.Message {
-	return batchhash.Message{Domain: domain, Data: input[1:], Sum: (*[HashSize]byte)(sum)}
+	node.staleMask = 0
 }
 
 // getKeysMessage returns the message that stores the keys hash in the image.
 func (n *Node) getKeysMessage() batchhash.Message {
-	return makeMessage(keysDomain, n.data[n.getKeysOffset():], (*Hash)(n.getImage()[keysHashOffset:]))
+	return batchhash.Message{Domain: keysDomain, Data: n.getKeys(), Sum: (*[HashSize]byte)(n.getImage()[keysHashOffset:])}
+}
+
+// getImageMessage returns the message that stores the node's hash in sum.
+func (n *Node) getImageMessage(sum *Hash) batchhash.Message {
+	return batchhash.Message{Domain: nodeDomain, Data: n.getImage(), Sum: (*[HashSize]byte)(sum)}
+}
+
+func (r *rehasher) addMessage(message batchhash.Message) {
+	if r.messages = append(r.messages, message); len(r.messages) == maxHashBatch {
+		r.hashMessages()
+	}
 }
 
 func (r *rehasher) hashMessages() {

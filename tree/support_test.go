@@ -283,22 +283,25 @@ func (f *fixture) checkContents() {
 	require.True(f, maps.Equal(f.expected, actual), "Scan differs from the model")
 	require.Equal(f, f.tree.Root(), builder.Finish())
 	var expected Tree
-	countLoadedBytes(&expected, f.tree.anchor.children[0])
-	require.Equal(f, [4]int{expected.memoryBytes, expected.internalBytes, expected.pendingDeltaBytes, expected.dirtyBytes},
+	memoryBytes := f.countLoadedBytes(&expected, f.tree.getRootEntry())
+	require.Equal(f, [4]int{memoryBytes, expected.internalBytes, expected.pendingDeltaBytes, expected.dirtyBytes},
 		[4]int{f.tree.MemoryBytes(), f.tree.internalBytes, f.tree.pendingDeltaBytes, f.tree.DirtyBytes()})
 }
 
-func countLoadedBytes(counts *Tree, node *Node) {
+// countLoadedBytes adds the subtree of parent's entry to counts, and returns its size.
+func (f *fixture) countLoadedBytes(counts *Tree, parent step) (memoryBytes int) {
+	node := f.tree.getChild(parent)
 	if node == nil {
-		return
+		return 0
 	}
-	if counts.countMemory(node, +1); node.isDirty {
-		counts.dirtyBytes += node.estimateEncodedSize()
+	counts.countNode(node, +1)
+	for index := range node.getChildren() {
+		memoryBytes += f.countLoadedBytes(counts, step{node, index})
 	}
-	for _, child := range node.children {
-		countLoadedBytes(counts, child)
-	}
+	return memoryBytes + node.MemorySize()
 }
+
+func (f *fixture) getRootLevel() uint8 { return f.tree.getChild(f.tree.getRootEntry()).level }
 
 func (f *fixture) evictNodes(targetBytes int, writer NodeWriter) {
 	require.NoError(f, f.tree.Evict(targetBytes, writer))

@@ -1,23 +1,53 @@
 package tree
 
+import (
+	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/arena"
+)
+
+// MaxMemoryBytes is the MemoryBytes beyond which the caller must call Evict.
+const MaxMemoryBytes = arena.MaxBytes
+
 // Tree is a sorted map from keys to Values that is modified in place. No method is safe for
 // concurrent use, including Get, which loads nodes.
 //
 // If Apply fails to read a node or Flush or Evict fails to write one, the Tree discards its contents: Root
 // returns the zero Hash and the other methods return that error. Open the last flushed Ref to recover.
 type Tree struct {
-	// anchor is a node outside the tree whose only entry is the root, so the root has a parent too.
+	// arena holds the loaded nodes. Apply, Evict, Flush and FlushPart may move them before they return.
+	arena arena.Arena
+	// anchor is a node outside the tree and the arena whose only entry is the root, so the root has a parent too.
 	anchor *Node
 	source RecordSource
-	// memoryBytes includes internalBytes and pendingDeltaBytes. The rest is leaves.
-	memoryBytes, internalBytes, pendingDeltaBytes int
-	evictionKey                                   []byte // where the next Evict starts
-	dirtyBytes                                    int
-	failure                                       error
+	// The arena's other bytes are leaves.
+	internalBytes, pendingDeltaBytes int
+	evictionKey                      []byte // where the next Evict starts
+	dirtyBytes                       int
+	failure                          error
 	// keysVersion changes whenever the set of keys may have changed. It is never 0.
 	keysVersion uint64
-	prefetchSum byte // keeps the reads of prefetchNodes from being optimized away
 }
+
+// step is one element of a path from the anchor: a node and the index of one of its entries.
+type step struct {
+	node  *Node
+	index int
+}
+
+func (s step) getChildBlock() arena.Block { return s.node.getChildren()[s.index] }
+
+func (s step) setChild(child *Node) { s.node.getChildren()[s.index] = child.block }
+
+// getChild returns nil if the child is not loaded.
+func (t *Tree) getChild(parent step) *Node {
+	if block := parent.getChildBlock(); block != 0 {
+		return t.getNode(block)
+	}
+	return nil
+}
+
+func (t *Tree) getRootEntry() step { return step{t.anchor, 0} }
 
 // New returns an empty tree that stays in memory: Evict does nothing. For an empty tree with
 // storage, use Open(Ref{}, source).
@@ -28,7 +58,7 @@ func Open(root Ref, source RecordSource) *Tree {
 	if root.IsEmpty() {
 		root = Ref{Hash: emptyRoot}
 	}
-	anchor := buildNode(anchorLevel, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
+	anchor := buildNode(new(nodeBuffer), anchorLevel, []entry{{value: Value{Hash: root.Hash, Locator: root.Locator}}})
 	return &Tree{anchor: anchor, source: source, keysVersion: 1}
 }
 
@@ -53,45 +83,40 @@ func (t *Tree) Root() Hash {
 // pending deltas. It takes constant time.
 func (t *Tree) DirtyBytes() int { return t.dirtyBytes }
 
-// MemoryBytes returns the approximate heap size of the loaded nodes. It takes constant time.
-func (t *Tree) MemoryBytes() int { return t.memoryBytes }
+// MemoryBytes returns the size of the loaded nodes. The unused space between them is kept to about an
+// eighth of that. It takes constant time.
+func (t *Tree) MemoryBytes() int { return t.arena.UsedBytes() }
 
-// createNode returns a dirty node that is included in the byte counts.
-func (t *Tree) createNode(level uint8, entries []entry) *Node {
-	node := buildNode(level, entries)
-	node.useCount = 1
-	t.countMemory(node, +1)
-	t.markDirty(node)
+// countNode adds node to the byte counts if sign is +1, and subtracts it if sign is -1.
+func (t *Tree) countNode(node *Node, sign int) {
+	if node.level > 0 {
+		t.internalBytes += sign * node.MemorySize()
+	} else if node.isPendingDelta {
+		t.pendingDeltaBytes += sign * node.MemorySize()
+	}
+	if node.isDirty {
+		t.dirtyBytes += sign * node.estimateEncodedSize()
+	}
+}
+
+// finishNode completes a result of startNode that is to become part of the tree.
+func (t *Tree) finishNode(node *Node) *Node {
+	node.finishKeys()
+	node.useCount, node.isDirty = 1, true
+	t.countNode(node, +1)
 	return node
 }
 
-// countMemory adds node to the memory counts if sign is +1, and subtracts it if sign is -1.
-func (t *Tree) countMemory(node *Node, sign int) {
-	size := sign * node.MemorySize()
-	t.memoryBytes += size
-	if node.level > 0 {
-		t.internalBytes += size
-	} else if node.isPendingDelta {
-		t.pendingDeltaBytes += size
-	}
+// freeNode frees node, without its children. No reference to it or to its keys may be used afterwards.
+func (t *Tree) freeNode(node *Node) {
+	t.countNode(node, -1)
+	t.arena.Free(node.block, node.MemorySize())
 }
 
-// removeChild releases a node without loaded children.
+// removeChild frees a node without loaded children.
 func (t *Tree) removeChild(parent step) {
-	child := parent.getChild()
-	t.releaseNode(child)
-	parent.node.children[parent.index] = nil
-	if child.level == 0 {
-		recycleLeaf(child)
-	}
-}
-
-// releaseNode subtracts node, without its children, from the byte counts.
-func (t *Tree) releaseNode(node *Node) {
-	t.countMemory(node, -1)
-	if node.isDirty {
-		t.dirtyBytes -= node.estimateEncodedSize()
-	}
+	t.freeNode(t.getChild(parent))
+	parent.node.getChildren()[parent.index] = 0
 }
 
 func (t *Tree) markDirty(node *Node) {
@@ -103,12 +128,37 @@ func (t *Tree) markDirty(node *Node) {
 
 // markModified records a change of the last node of path, which starts at the root.
 func (t *Tree) markModified(path []step) {
-	t.anchor.staleMask = 1
-	for _, ancestor := range path[:len(path)-1] {
+	t.markDirty(path[len(path)-1].node)
+	for _, ancestor := range slices.Backward(path[:len(path)-1]) {
+		if ancestor.node.staleMask>>ancestor.index&1 != 0 {
+			return
+		}
 		ancestor.node.staleMask |= 1 << ancestor.index
 		t.markDirty(ancestor.node)
 	}
-	t.markDirty(path[len(path)-1].node)
+	t.anchor.staleMask = 1
+}
+
+// compactArena returns the memory of freed nodes, if they have become many. It invalidates every pointer to a node.
+func (t *Tree) compactArena() {
+	if t.arena.IsFragmented() {
+		t.arena.RetireSparseSlabs()
+		t.moveDescendants(t.anchor)
+	}
+}
+
+// moveDescendants reads no leaf that it does not move.
+func (t *Tree) moveDescendants(parent *Node) {
+	children := parent.getChildren()
+	for index, block := range children {
+		if block != 0 && t.arena.MustMove(block) {
+			children[index] = t.arena.Move(block, t.getNode(block).MemorySize())
+			t.getNode(children[index]).block = children[index]
+		}
+		if block != 0 && parent.level > 1 {
+			t.moveDescendants(t.getNode(children[index]))
+		}
+	}
 }
 
 // discardContents makes the tree unusable, so that a partial modification is never observed.

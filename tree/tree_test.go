@@ -59,7 +59,7 @@ func TestScenarioOrderDependentRoot(t *testing.T) {
 			runRounds(0.2)
 			f.applyEdits(generatePuts(random, testCase.keys))
 			f.checkContents()
-			require.GreaterOrEqual(t, f.tree.anchor.children[0].level, testCase.minimumRootLevel)
+			require.GreaterOrEqual(t, f.getRootLevel(), testCase.minimumRootLevel)
 			runRounds(0.3)
 			runRounds(0.98)
 			for len(f.expected) > 0 {

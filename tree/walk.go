@@ -55,6 +55,7 @@ func (t *Tree) Scan(keyRange Range, visit func(key []byte, value Value) bool) er
 }
 
 func (t *Tree) scanSubtree(node *Node, keyRange Range, visit func([]byte, Value) bool) (done bool, err error) {
+	var loads [1]nodeLoad
 	for index := node.searchKey(keyRange.Start); index < node.getLength(); index++ {
 		if node.level == 0 {
 			if key := node.getKey(index); keyRange.endsAtOrBefore(key) || !visit(slices.Clip(bytes.Clone(key)), node.getValue(index)) {
@@ -62,12 +63,13 @@ func (t *Tree) scanSubtree(node *Node, keyRange Range, visit func([]byte, Value)
 			}
 			continue
 		}
-		child := node.getLoadedChild(index)
+		child := t.getChild(step{node, index})
 		if child == nil || child.isPendingDelta {
-			child, err = t.readChild(node, index)
-			if err != nil {
+			loads[0].step = step{node, index}
+			if err := t.readChildren(loads[:]); err != nil {
 				return true, err
 			}
+			child = loads[0].child
 		}
 		done, err = t.scanSubtree(child, keyRange, visit)
 		if done {

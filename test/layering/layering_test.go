@@ -18,6 +18,7 @@ var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
 	"internal/protocol/apierror", "internal/base/batchhash", "internal/base/prefetch", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
 	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire", "internal/protocol/frame", "internal/base/recycle",
+	"internal/base/arena",
 }
 
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
@@ -79,7 +80,7 @@ func TestClientHasNoServerDependency(t *testing.T) {
 }
 
 func TestTreeIsIndependent(t *testing.T) {
-	assertOnlyImports(t, "tree", []string{"internal/base/batchhash", "internal/base/prefetch", "internal/base/byteprefix", "internal/base/invariants"})
+	assertOnlyImports(t, "tree", []string{"internal/base/arena", "internal/base/batchhash", "internal/base/prefetch", "internal/base/byteprefix", "internal/base/invariants"})
 	assert.NotContains(t, listDependencies(t, "tree"), "net")
 }
 

@@ -36,3 +36,8 @@ func Append[T any](slice *[]T, count int) {
 	size := unsafe.Sizeof((*slice)[0])
 	prefetchForWrite(uintptr(unsafe.Pointer(unsafe.SliceData(*slice)))+uintptr(len(*slice))*size, min(uintptr(count)*size, 1<<10))
 }
+
+// ReadFrom prefetches byteCount bytes from pointer on for reading. They may extend past its allocation.
+func ReadFrom[T any](pointer *T, byteCount uintptr) {
+	prefetchForRead(uintptr(unsafe.Pointer(pointer)), byteCount)
+}

@@ -20,6 +20,9 @@ func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
 	previousBytes := s.treeBytes
 	s.reportTreeBytes()
 	trees := s.environment.getTreeBudget()
+	if s.treeBytes > tree.MaxMemoryBytes {
+		trees = budget{s.treeBytes, tree.MaxMemoryBytes, tree.MaxMemoryBytes}
+	}
 	// An eviction that misses its target visits every loaded node, so it is repeated only after some growth.
 	if !trees.isExceeded() || s.treeBytes <= trees.shareBytes || writer == nil && s.treeBytes <= s.unevictableBytes/8*9 {
 		return nil
