@@ -94,6 +94,7 @@ func measureApply(b *testing.B, writers []*datasetWriter, mix *dataset.Mix, writ
 	}
 	for _, w := range writers {
 		w.publish()
+		w.flush()
 	}
 	b.ReportMetric(float64(staging)/float64(b.N), "stage-ns/op")
 	b.ReportMetric(float64(publishing)/float64(b.N), "publish-ns/op")
