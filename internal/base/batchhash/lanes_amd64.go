@@ -31,11 +31,14 @@ var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x5
 
 // hashLanes indexes these tables by the number of bytes of a block after the end of its message. padding, from that
 // index on, is the block without the message. A mask selects the bytes of Data, which exclude the domain in the first block.
+//
+//nolint:unused // The assembly reads them.
 var (
 	padding                   = [2*blockBytes + 1]byte{blockBytes: 0x80}
 	firstDataMasks, dataMasks = listDataMasks(1), listDataMasks(0)
 )
 
+//nolint:unused // The assembly reads its results.
 func listDataMasks(excludedMask uint64) (masks [blockBytes + 2]uint64) {
 	for index := range masks {
 		masks[index] = ^uint64(0) >> index &^ excludedMask
