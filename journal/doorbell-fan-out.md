@@ -112,7 +112,8 @@ The hub now keeps a history only for a shard whose latest changes are write-back
 |---|---|
 | Before | 37.0, 35.6, 36.0 |
 | Histories only for write-backs, and no hash comparison for a later position | 17.8, 19.4, 19.3 |
-| That, with `Watch` reading the table in its own loop instead of a callback | 19.3, 18.8, 19.8 |
+| That, a loop without calls for plain doorbells, and `Watch` reading the table without a callback | 19.3, 18.8, 19.8 |
+| Kept: the same with the callback | 17.8, 17.0, 17.9, against 30.6, 38.1, 35.6 before |
 
 **Wrong guess: cache misses.** One client, whose state stays in the cache, is only 10% faster than 3,000. The loops are bound by instructions: a dependent one-cycle operation took 0.67 ns on this host.
-The third variant was dropped. What remains is copying 48 bytes into the table and 104 into each `Doorbell`, which the API requires.
+Neither loop gained beyond the noise. What remains is copying 48 bytes into the table and 104 into each `Doorbell`, which the API requires.
