@@ -56,12 +56,11 @@ func (f *relayFeed) startStream(source *relaySource) {
 	}
 	source.stream, source.isConnectionReused = stream, err == nil && stream.connection.GetState() == connectivity.Ready
 	go func() {
-		for err == nil {
-			err = stream.receiveFrame()
-			if err == nil {
+		if err == nil {
+			err = stream.receiveFrames(func() {
 				f.adoptRelayIDs(stream.frame.relayIDs)
 				f.hub.applyFrame(f, source, stream)
-			}
+			})
 		}
 		stream.closeStream()
 		f.handleStreamEnd(source, stream, convertStreamError(address, err))

@@ -37,25 +37,23 @@ type relayStream struct {
 	ctx    context.Context
 	abort  context.CancelCauseFunc
 
-	// stream is opened by the first receiveFrame.
-	stream  grpc.ClientStream
-	message rpc.Borrowed
-	// frame is the latest one, and aliases message.
+	// frame is the one that is being handled, and aliases the connection's buffer.
 	frame frame
 }
 
-func (s *relayStream) receiveFrame() (err error) {
-	if s.stream == nil {
-		s.stream, err = rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards})
-		if err != nil {
-			return err
-		}
-	}
-	s.message.Release()
-	if err := s.stream.RecvMsg(&s.message); err != nil {
+// receiveFrames calls handleFrame, which must not block, after each change of s.frame, until the stream fails.
+func (s *relayStream) receiveFrames(handleFrame func()) error {
+	stream, err := rootdiffv1.NewReplicaClient(s.connection).WatchFrames(s.ctx, &rootdiffv1.WatchFramesRequest{Shards: s.shards})
+	if err != nil {
 		return err
 	}
-	return s.frame.parseMessage(s.message.Data)
+	return rpc.ReceiveEach(stream, func(message []byte) error {
+		err := s.frame.parseMessage(message)
+		if err == nil {
+			handleFrame()
+		}
+		return err
+	})
 }
 
 func (s *relayStream) getSocket() net.Conn { return s.client.pool.GetSocket(s.address) }

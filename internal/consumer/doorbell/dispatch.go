@@ -14,7 +14,7 @@ const (
 	checkCost   = 5 * time.Microsecond
 	// dispatchBurst is the pacing credit that an idle relay accumulates.
 	dispatchBurst = 20 * time.Millisecond
-	// cohortSize bounds how many subscribers are woken together. Each cohort gets the roots that are
+	// cohortSize bounds how many frames one goroutine sends. Each cohort gets the roots that are
 	// current at its turn in the tick. Larger cohorts save CPU, but their bursts delay writes.
 	cohortSize = 128
 	// heartbeatInterval is the longest gap between two frames of a subscriber.
@@ -92,18 +92,23 @@ func (r *Relay) runStep(cohortIndex int) (cost time.Duration, hasCohort bool) {
 	c.visitedAt = now
 	r.visit++
 	frameCost := r.getTickInterval() / time.Duration(max(1, r.stats.SubscriberCount))
+	var deliveries []delivery
 	for _, s := range c.subscribers {
-		if r.visitSubscriber(s, now, elapsed) {
+		if frame := r.visitSubscriber(s, now, elapsed); frame != nil {
+			deliveries = append(slices.Grow(deliveries, len(c.subscribers)-len(deliveries)), delivery{s, frame})
 			cost += frameCost
 		} else {
 			cost += min(checkCost, frameCost)
 		}
 	}
+	if len(deliveries) > 0 {
+		go sendFrames(deliveries)
+	}
 	return cost, true
 }
 
-// visitSubscriber reports whether it passed a frame to s. elapsed is the time since the previous visit.
-func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) bool {
+// visitSubscriber returns the frame to send to s, or nil. elapsed is the time since the previous visit.
+func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Duration) *frame {
 	if count := s.unservedVisits.Load(); count > 0 && s.unservedVisits.CompareAndSwap(count, count+1) {
 		wasInTime := s.blockedDuration < SlowSubscriberTimeout
 		s.blockedDuration += elapsed
@@ -111,23 +116,22 @@ func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Durat
 			r.stats.SlowSubscriberDisconnects++
 			s.disconnect(ErrSlowSubscriber)
 		}
-		return false
+		return nil
 	}
 	// The next visit can be a full tick away, however short the last tick was.
 	isHeartbeatDue := now.Sub(s.sentAt) >= heartbeatInterval-max(elapsed, pollInterval, r.getTickInterval())
 	if !isHeartbeatDue && s.version == r.table.version && len(s.withheldVersions) == 0 {
-		return false
+		return nil
 	}
 	frame := r.getFrame(s, now)
 	if !isHeartbeatDue && !frame.hasDoorbells {
-		return false
+		return nil
 	}
 	s.sentAt, s.blockedDuration = now, 0
 	s.unservedVisits.Store(1)
-	s.frames <- frame
 	r.stats.FramesSent++
 	r.stats.BytesSent += uint64(len(frame.encoded))
-	return true
+	return frame
 }
 
 // getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that

@@ -53,7 +53,7 @@ func TestQuietRelayAddsNoDelay(t *testing.T) {
 
 func TestUnknownShardIsRefused(t *testing.T) {
 	runCluster(t, 1, 4, func(t *testing.T, c *testCluster) {
-		require.ErrorIs(t, c.nodes[0].relay.ServeWatch(&rootdiffv1.WatchFramesRequest{Shards: []uint32{4}}, nil), apierror.InvalidArgument)
+		require.ErrorIs(t, c.nodes[0].relay.serveSubscriber(t.Context(), &rootdiffv1.WatchFramesRequest{Shards: []uint32{4}}, nil), apierror.InvalidArgument)
 	})
 }
 

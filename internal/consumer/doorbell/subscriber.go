@@ -12,6 +12,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -21,9 +22,16 @@ const SlowSubscriberTimeout = 5 * time.Second
 // ErrSlowSubscriber ends a watch stream whose send stayed blocked for SlowSubscriberTimeout.
 var ErrSlowSubscriber = apierror.New(apierror.SlowSubscriber, "the watch stream was not read for %s; resume from the last cursors", SlowSubscriberTimeout)
 
-// subscriber is one watch stream. It has at most one frame in flight.
+// frameSender is the part of rpc.Sender that a subscriber uses.
+type frameSender interface {
+	Send(parts ...[]byte) error
+	IsWritable() bool
+}
+
+// subscriber is one watch stream. It has at most one frame in flight, which lasts until its sender is writable again.
 type subscriber struct {
-	frames chan *frame
+	sender         frameSender
+	wakeDispatcher signal
 	// unservedVisits counts the dispatcher's visits from the one that passed a frame until that frame is
 	// sent. It is 0 while no frame is in flight.
 	unservedVisits atomic.Int64
@@ -49,8 +57,12 @@ func (s *subscriber) getSentVersion(shard uint32) uint64 {
 }
 
 // ServeWatch sends frames to one subscriber until the stream ends, the subscriber is too slow, or the
-// relay closes. The caller must end the stream when it returns, which interrupts a blocked send.
+// relay closes. The caller must end the stream when it returns, which discards an unsent frame.
 func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.ServerStream) error {
+	return r.serveSubscriber(stream.Context(), request, func(onWritable func()) frameSender { return rpc.NewSender(stream, onWritable) })
+}
+
+func (r *Relay) serveSubscriber(parent context.Context, request *rootdiffv1.WatchFramesRequest, newSender func(onWritable func()) frameSender) error {
 	topology := r.config.GetTopology()
 	if topology == nil {
 		return r.newNoShardMapError()
@@ -59,12 +71,12 @@ func (r *Relay) ServeWatch(request *rootdiffv1.WatchFramesRequest, stream grpc.S
 	if err != nil {
 		return err
 	}
-	ctx, disconnect := context.WithCancelCause(stream.Context())
+	ctx, disconnect := context.WithCancelCause(parent)
 	defer disconnect(nil)
-	s := &subscriber{frames: make(chan *frame, 1), disconnect: disconnect}
+	s := &subscriber{wakeDispatcher: r.wake, disconnect: disconnect}
+	s.sender = newSender(s.finishFrame)
 	r.addSubscriber(s, shards, topology)
 	defer r.removeSubscriber(s)
-	go func() { disconnect(s.sendFrames(stream, r.wake)) }()
 	select {
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -77,20 +89,38 @@ func (r *Relay) newNoShardMapError() error {
 	return apierror.New(apierror.Unavailable, "node %d has no shard map yet", r.config.NodeID)
 }
 
-func (s *subscriber) sendFrames(stream grpc.ServerStream, wakeDispatcher signal) error {
-	for frame := range s.frames {
-		// The process may have been paused since the frame was built.
-		if frame.hasDoorbells && time.Until(frame.expiresAt) < 0 {
-			return apierror.New(apierror.Unavailable, "the relay was delayed past the retention margin; resume from the last cursors")
-		}
-		if err := stream.SendMsg(frame.encoded); err != nil {
-			return err
-		}
-		if s.unservedVisits.Swap(0) > 1 {
-			wait.Notify(wakeDispatcher)
+// delivery is a frame that the dispatcher has passed to a subscriber.
+type delivery struct {
+	subscriber *subscriber
+	frame      *frame
+}
+
+// sendFrames never blocks. The frames of one cohort share a goroutine, because waking one per subscriber costs as much as the write.
+func sendFrames(deliveries []delivery) {
+	for _, delivery := range deliveries {
+		if err := delivery.subscriber.sendFrame(delivery.frame); err != nil {
+			delivery.subscriber.disconnect(err)
 		}
 	}
-	return nil
+}
+
+func (s *subscriber) sendFrame(frame *frame) error {
+	// The process may have been paused since the frame was built.
+	if frame.hasDoorbells && time.Until(frame.expiresAt) < 0 {
+		return apierror.New(apierror.Unavailable, "the relay was delayed past the retention margin; resume from the last cursors")
+	}
+	err := s.sender.Send(frame.encoded)
+	if err == nil && s.sender.IsWritable() {
+		s.finishFrame()
+	}
+	return err
+}
+
+// finishFrame ends the flight of a frame, and wakes the dispatcher if it has skipped s meanwhile.
+func (s *subscriber) finishFrame() {
+	if s.unservedVisits.Swap(0) > 1 {
+		wait.Notify(s.wakeDispatcher)
+	}
 }
 
 func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiffv1.Topology) {
@@ -127,7 +157,6 @@ func (r *Relay) addSubscriber(s *subscriber, shards []uint32, topology *rootdiff
 func (r *Relay) removeSubscriber(s *subscriber) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	close(s.frames)
 	r.stats.SubscriberCount--
 	s.cohort.subscribers = slices.DeleteFunc(s.cohort.subscribers, func(other *subscriber) bool { return other == s })
 	s.selection.subscriberCount--

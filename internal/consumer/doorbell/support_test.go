@@ -179,13 +179,14 @@ func (c *testCluster) publish(shard uint32, generation uint64, depth uint8) {
 
 // testSubscriber is a watch stream that checks order, root hashes and the heartbeat interval.
 type testSubscriber struct {
-	grpc.ServerStream
 	t      *testing.T
 	ctx    context.Context
 	cancel context.CancelFunc
 	ended  chan error
-	// stall is how long the next send blocks.
-	stall atomic.Int64
+	// stall is how long the next frame stays unsent.
+	stall      atomic.Int64
+	isStalled  atomic.Bool
+	onWritable func()
 
 	mutex         sync.Mutex
 	generations   map[uint32]uint64
@@ -200,22 +201,39 @@ func (c *testCluster) subscribe(nodeID uint32, shards ...uint32) *testSubscriber
 	s.ctx, s.cancel = context.WithCancel(c.t.Context())
 	request := &rootdiffv1.WatchFramesRequest{Shards: shards}
 	go func() {
-		s.ended <- c.nodes[nodeID-1].relay.ServeWatch(request, s)
+		s.ended <- c.nodes[nodeID-1].relay.serveSubscriber(s.ctx, request, func(onWritable func()) frameSender {
+			s.onWritable = onWritable
+			return s
+		})
 		s.cancel()
 	}()
 	return s
 }
 
-func (s *testSubscriber) Context() context.Context { return s.ctx }
+func (s *testSubscriber) IsWritable() bool { return !s.isStalled.Load() }
 
-func (s *testSubscriber) SendMsg(message any) error {
+func (s *testSubscriber) Send(parts ...[]byte) error {
 	stall := time.Duration(s.stall.Swap(0))
-	wait.Sleep(s.ctx, stall)
+	if stall == 0 {
+		return s.receiveFrame(parts[0], 0)
+	}
+	s.isStalled.Store(true)
+	go func() {
+		if wait.Sleep(s.ctx, stall) {
+			assert.NoError(s.t, s.receiveFrame(parts[0], stall))
+		}
+		s.isStalled.Store(false)
+		s.onWritable()
+	}()
+	return nil
+}
+
+func (s *testSubscriber) receiveFrame(message []byte, stall time.Duration) error {
 	if err := s.ctx.Err(); err != nil {
 		return err
 	}
 	var frame rootdiffv1.Frame
-	if err := frame.UnmarshalVTUnsafe(message.(rpc.Raw)); err != nil {
+	if err := frame.UnmarshalVTUnsafe(message); err != nil {
 		return err
 	}
 	s.mutex.Lock()

@@ -15,7 +15,7 @@ const (
 	staleAge = 1500 * time.Millisecond
 	// firstConfirmationTimeout is how long a newly requested shard may lack a confirmation before it is stale.
 	firstConfirmationTimeout = 500 * time.Millisecond
-	// sendAllowance is the part of the retention margin that is left for passing a frame to gRPC.
+	// sendAllowance is the part of the retention margin that is left for sending a frame.
 	sendAllowance = 500 * time.Millisecond
 )
 

@@ -2,7 +2,7 @@ package rpc
 
 // MessageHandler takes an encoded message, which it must not use after it returns. As the argument of a stream's RecvMsg
 // it gets one message, or on a stream that uses frames all further ones.
-type MessageHandler func(message []byte) error
+type MessageHandler = func(message []byte) error
 
 // ReceiveEach passes each message of a client's or a server's stream to handler, and returns the first error of either.
 // The calls are serial. handler must not block, since it usually runs on the reader of the stream's connection.

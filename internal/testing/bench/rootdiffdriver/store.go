@@ -150,6 +150,13 @@ type watchStream struct {
 }
 
 func (s *watchStream) RecvMsg(message any) error {
+	// A handler gets all further frames within one call.
+	if handler, isHandler := message.(func([]byte) error); isHandler {
+		message = func(frame []byte) error {
+			s.hasFrame = true
+			return handler(frame)
+		}
+	}
 	err := s.ClientStream.RecvMsg(message)
 	if err != nil && s.hasFrame {
 		s.onEnd(s.callContext.Err() == nil && status.Code(err) != codes.Canceled)
