@@ -117,3 +117,17 @@ The hub now keeps a history only for a shard whose latest changes are write-back
 
 **Wrong guess: cache misses.** One client, whose state stays in the cache, is only 10% faster than 3,000. The loops are bound by instructions: a dependent one-cycle operation took 0.67 ns on this host.
 Neither loop gained beyond the noise. What remains is copying 48 bytes into the table and 104 into each `Doorbell`, which the API requires.
+
+## Frames without a goroutine per subscriber
+
+With the framed protocol a send never blocks. One goroutine per cohort now writes its frames, and the client applies a frame on the connection's reader, from that reader's buffer.
+The dispatcher itself does not write: at 30 µs a frame, 6,000 subscribers of one relay would need two cores.
+
+`bench peak --nodes 3 --shards 64 --scale 0.15 --records 50000 --rate 1500 --sink-rate 0 --duration 6s` on 2 cores, where the 450 consumers dominate, in alternating runs:
+
+| | Load, µs per write | Nodes, µs per write | Doorbell p99.9, ms |
+|---|---|---|---|
+| Before | 428, 461, 429 | 699, 693, 699 | 573, 381, 336 |
+| After | 329, 355, 335 | 677, 729, 742 | 174, 168, 219 |
+
+The clients gain a fifth. The nodes gain nothing measurable: they used the freed CPU for shorter intervals, or the gain is below the noise.
