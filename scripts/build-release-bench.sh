@@ -13,5 +13,5 @@ else
 fi
 cd "$(dirname "$0")/.."
 rm -r "$source_directory"/internal/testing/bench "$source_directory"/cmd/rootdiff/bench*.go
-cp -r --parents internal/testing/bench internal/tools/localcluster/tls.go cmd/rootdiff/bench*.go "$source_directory"
+cp -r --parents internal/testing/bench internal/base/prefetch internal/tools/localcluster/tls.go cmd/rootdiff/bench*.go "$source_directory"
 go build -C "$source_directory" -o "$output_file" ./cmd/rootdiff

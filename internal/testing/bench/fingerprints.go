@@ -28,7 +28,10 @@ type fingerprintTable struct {
 
 // getEntry needs number to be below maxKeyNumber.
 func (t *fingerprintTable) getEntry(number uint32) *uint64 {
-	index := number / t.stride
+	index := number
+	if t.stride > 1 { // A division takes as long as hashing the key.
+		index /= t.stride
+	}
 	page := &t.pages[index/pageEntries]
 	if page.Load() == nil {
 		page.CompareAndSwap(nil, new([pageEntries]uint64))

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
@@ -48,10 +50,16 @@ type follower struct {
 	copies        map[uint32]*shardCopy
 
 	mutex sync.Mutex // Guards the fields below, and is held while a batch changes the table.
-	// entries has the table entry of each change of the current batch, or nil if it must have none.
-	entries []*uint64
-	// loadedSum keeps the compiler from removing the reads of loadEntries.
-	loadedSum uint64
+	// records is parallel to the changes of the current batch.
+	records []changedRecord
+}
+
+// changedRecord is what a follower computes of a change before it reads its table.
+type changedRecord struct {
+	// entry is nil if the key must have none.
+	entry *uint64
+	// fingerprint is 0 for a delete.
+	keyHash, fingerprint uint64
 }
 
 // followChanges runs until ctx ends. afterBatch may be nil.
@@ -135,48 +143,43 @@ func (f *follower) applyBatch(batch *client.Batch) error {
 }
 
 func (f *follower) applyChanges(state *shardCopy, batch *client.Batch) {
-	f.loadEntries(batch.Changes)
+	f.prepareRecords(batch.Changes)
 	for index := range batch.Changes {
 		change := &batch.Changes[index]
 		if index > 0 && f.run.info.HasNetDiffs && bytes.Compare(batch.Changes[index-1].Key, change.Key) >= 0 {
 			f.reportViolation(batch, "key %q follows key %q", change.Key, batch.Changes[index-1].Key)
 		}
-		if problem := f.applyChange(state, change, f.entries[index]); problem != "" {
+		if problem := f.applyChange(state, change, &f.records[index]); problem != "" {
 			f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
 		}
 	}
 }
 
-// loadEntries sets f.entries. It reads them in a loop of its own, in which their cache misses overlap.
-func (f *follower) loadEntries(changes []client.Change) {
-	f.entries = f.entries[:0]
+// prepareRecords sets f.records. Each table entry is a cache miss, which passes while the values are hashed.
+func (f *follower) prepareRecords(changes []client.Change) {
+	f.records = slices.Grow(f.records[:0], len(changes))[:len(changes)]
 	for index := range changes {
-		var entry *uint64
-		number, ok := f.run.data.ParseKey(changes[index].Key)
+		change, record := &changes[index], changedRecord{}
+		number, ok := f.run.data.ParseKey(change.Key)
 		if ok && number < maxKeyNumber && (f.group == dataset.AllKeys || f.run.data.GetGroup(number) == f.group) {
-			entry = f.table.getEntry(number)
+			record.entry = f.table.getEntry(number)
+			prefetch.Write(record.entry)
 		}
-		f.entries = append(f.entries, entry)
-	}
-	for _, entry := range f.entries {
-		if entry != nil {
-			f.loadedSum += *entry
+		if record.keyHash = xxhash.Sum64(change.Key); change.Kind != client.ChangeDelete {
+			record.fingerprint = computeFingerprint(record.keyHash, change.Value)
 		}
+		f.records[index] = record
 	}
 }
 
 // applyChange returns what is wrong with change, or "".
-func (f *follower) applyChange(state *shardCopy, change *client.Change, entry *uint64) (problem string) {
+func (f *follower) applyChange(state *shardCopy, change *client.Change, record *changedRecord) (problem string) {
+	entry, after := record.entry, record.fingerprint
 	if entry == nil {
 		if _, ok := f.run.data.ParseKey(change.Key); !ok {
 			return "" // A write-back, or data that was in the store before this run.
 		}
 		return "the key is outside the consumer's filter"
-	}
-	keyHash := xxhash.Sum64(change.Key)
-	var after uint64
-	if change.Kind != client.ChangeDelete {
-		after = computeFingerprint(keyHash, change.Value)
 	}
 	before := *entry
 	*entry = after
@@ -188,7 +191,7 @@ func (f *follower) applyChange(state *shardCopy, change *client.Change, entry *u
 		return "the copy does not have the key"
 	case before == after && f.run.info.HasNetDiffs:
 		return "the value did not change"
-	case f.oldValues && before != 0 && before != computeFingerprint(keyHash, change.OldValue):
+	case f.oldValues && before != 0 && before != computeFingerprint(record.keyHash, change.OldValue):
 		return "the old value is not the one in the copy"
 	}
 	return ""

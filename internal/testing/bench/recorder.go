@@ -141,6 +141,7 @@ type recorder struct {
 	// firstAcknowledgementUs has, by shard, the first since watchFirstWrites, or 0.
 	firstAcknowledgementUs []int64
 	phases                 []*phaseLatencies
+	samples                []histogram.Sample // Reused by recordCoveredWrites.
 }
 
 func newRecorder(indexer timelineIndexer, fetchReport func() WriterReport) *recorder {
@@ -271,19 +272,28 @@ func (p *phaseLatencies) recordOutcome(next *outcome, previousUs int64) {
 // later write superseded before the consumer's diff.
 func (r *recorder) recordCoveredWrites(o *observer, generation uint64, timeUs int64) {
 	line := o.timeline
-	for ; o.nextIndex < line.firstIndex+len(line.entries); o.nextIndex++ {
-		entry := &line.entries[o.nextIndex-line.firstIndex]
-		if entry.generation > generation {
+	for o.nextIndex < line.firstIndex+len(line.entries) {
+		// A run of entries shares its phase and the arrival that first covered it.
+		entries := line.entries[o.nextIndex-line.firstIndex:]
+		phase, minGeneration, maxGeneration, endUs := entries[0].phase, o.generation+1, generation, timeUs
+		if entries[0].generation <= o.generation {
+			minGeneration, maxGeneration, endUs = 0, min(generation, o.generation), o.timeUs
+		}
+		samples := r.samples[:0]
+		for index := range entries {
+			entry := &entries[index]
+			if entry.phase != phase || entry.generation < minGeneration || entry.generation > maxGeneration {
+				break
+			}
+			samples = append(samples, histogram.Sample{StartUs: entry.startUs, Count: entry.writeCount})
+		}
+		if len(samples) == 0 {
 			break
 		}
-		latencyUs := timeUs - entry.startUs
-		if entry.generation <= o.generation {
-			latencyUs = o.timeUs - entry.startUs
-		}
-		phase := r.phases[entry.phase]
-		phase.byClass[o.class].Record(latencyUs, uint64(entry.writeCount))
+		r.samples, o.nextIndex = samples, o.nextIndex+len(samples)
+		r.phases[phase].byClass[o.class].RecordSince(samples, endUs)
 		if o.class != classDoorbell {
-			phase.applyByShard[o.shard].Record(latencyUs, uint64(entry.writeCount))
+			r.phases[phase].applyByShard[o.shard].RecordSince(samples, endUs)
 		}
 	}
 	if generation > o.generation {

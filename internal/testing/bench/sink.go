@@ -36,7 +36,10 @@ func (r *run) addSinks() {
 
 // waitForSink takes the time that the follower's sink needs for batch. The first snapshot is not measured, and takes none.
 func (f *follower) waitForSink(ctx context.Context, batch *client.Batch) {
-	if state := f.copies[batch.Shard]; f.sinkRate > 0 && state != nil && state.isComplete && len(batch.Changes) > 0 {
+	if f.sinkRate <= 0 || len(batch.Changes) == 0 {
+		return
+	}
+	if state := f.copies[batch.Shard]; state != nil && state.isComplete {
 		wait.Sleep(ctx, sinkCommitTime+time.Duration(float64(len(batch.Changes))/f.sinkRate*float64(time.Second)))
 	}
 }

@@ -20,17 +20,44 @@ func (h *Histogram) growBuckets(size int) {
 	h.Buckets = append(h.Buckets, make([]uint64, max(size-len(h.Buckets), 0))...)
 }
 
+func getBucketIndex(latencyUs int64) int {
+	shift := max(bits.Len64(uint64(latencyUs))-subBucketBits-1, 0)
+	return shift<<subBucketBits + int(latencyUs>>shift)
+}
+
 // Record adds count samples of latencyUs. A negative latency counts as 0.
 func (h *Histogram) Record(latencyUs int64, count uint64) {
 	latencyUs = max(latencyUs, 0)
-	shift := max(bits.Len64(uint64(latencyUs))-subBucketBits-1, 0)
-	index := shift<<subBucketBits + int(latencyUs>>shift)
+	index := getBucketIndex(latencyUs)
 	if index >= len(h.Buckets) {
 		h.growBuckets(index + 1)
 	}
 	h.Buckets[index] += count
 	h.Count += count
 	h.MaxUs = max(h.MaxUs, latencyUs)
+}
+
+// Sample is Count latencies that started at StartUs.
+type Sample struct {
+	StartUs int64
+	Count   uint32
+}
+
+// RecordSince is Record for each of samples, which ended at endUs.
+func (h *Histogram) RecordSince(samples []Sample, endUs int64) {
+	var totalCount uint64
+	buckets, maxUs := h.Buckets, h.MaxUs
+	for _, sample := range samples {
+		latencyUs := max(endUs-sample.StartUs, 0)
+		index := getBucketIndex(latencyUs)
+		if index >= len(buckets) {
+			h.growBuckets(index + 1)
+			buckets = h.Buckets
+		}
+		buckets[index] += uint64(sample.Count)
+		totalCount, maxUs = totalCount+uint64(sample.Count), max(maxUs, latencyUs)
+	}
+	h.Count, h.MaxUs = h.Count+totalCount, maxUs
 }
 
 // Merge adds the samples of other.
