@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -110,6 +111,9 @@ func readRoot(decoder *wire.Decoder) (position Position, hash tree.Hash) {
 	return position, hash
 }
 
+// cursorBufferPool leaves a cursor's text as its only allocation.
+var cursorBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
 func (info *CursorInfo) encode() Cursor {
 	var flags byte
 	if info.isMidDiff() {
@@ -124,7 +128,9 @@ func (info *CursorInfo) encode() Cursor {
 	if info.ArePrefixesHashed && len(info.Prefixes) > 0 {
 		flags |= cursorFlagHashedPrefixes
 	}
-	data := append(append(make([]byte, 0, 128), flags), info.ClusterID[:]...)
+	buffer := cursorBufferPool.Get().(*[]byte)
+	defer cursorBufferPool.Put(buffer)
+	data := append(append((*buffer)[:0], flags), info.ClusterID[:]...)
 	data = appendRoot(binary.AppendUvarint(data, uint64(info.Shard)), info.Position, &info.Root)
 	data = binary.AppendUvarint(data, uint64(len(info.Prefixes)))
 	for _, prefix := range info.Prefixes {
@@ -138,7 +144,8 @@ func (info *CursorInfo) encode() Cursor {
 		prefix, data = slotCursorPrefix, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(data, info.Slot.NameHash), info.Slot.Number)
 	}
 	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, checksumTable))
-	return Cursor(cursorEncoding.AppendEncode(append(make([]byte, 0, 256), prefix...), data))
+	*buffer = cursorEncoding.AppendEncode(append(data, prefix...), data)
+	return Cursor((*buffer)[len(data):])
 }
 
 // ParseCursor decodes cursor. It fails with ErrInvalidArgument if cursor is damaged, has an unknown

@@ -26,7 +26,7 @@ var errStopped = errors.New("follow was stopped")
 
 // Follow delivers each selected shard as a snapshot, or from its stored cursor, and then as diffs, until
 // ctx ends. The batches of a shard arrive in order, one call at a time, and an empty batch still advances
-// the cursor. Writes made with the handler's context are write-backs.
+// the cursor. While no key of Prefixes is written on a shard, it may get no batch for minutes. Writes made with the handler's context are write-backs.
 //
 // After a handler error, Follow waits, reloads the cursors and continues from them; see LoadCursors and
 // StopFollow. It returns a handler's ErrWriteLoop at once, and retries unavailable shards indefinitely.
@@ -82,7 +82,8 @@ func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, s
 }
 
 func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handler func(context.Context, *Batch) error) *follower {
-	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx), reportDue: make(chan struct{}, 1)}
+	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx), reportDue: make(chan struct{}, 1),
+		pushSubscriptions: map[pushRoute]*pushSubscription{}}
 }
 
 // FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,

@@ -2,141 +2,221 @@ package client
 
 import (
 	"slices"
-	"sync"
 	"time"
 
-	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// A shard that keeps up with its doorbells subscribes to pushes, and then requests no pages. Each push takes
-// the role of an answered call, so the rest of the follower treats both alike. Pushes cannot be merged, so
-// a shard that falls behind them unsubscribes and reads one net diff. The functions require follower.mutex,
-// except receivePush.
+// When a doorbell rings for a shard that has caught up, the shard joins a subscription instead of requesting a page. From
+// its first push on it needs neither doorbells nor pages, and costs nothing while its keys are not written. If it leaves the
+// subscription, its doorbells resume and tell whether it is behind. The functions require follower.mutex, except those of pushReceiver.
 
 const (
-	// maxQueuedPushCount bounds the pushes that wait behind a shard's call.
-	maxQueuedPushCount = 2
-	// resubscribeDelay follows every end of a subscription, so that a persistent cause costs little.
+	// resubscribeDelay is spent on pages after a shard has left a subscription for a cause that may persist.
 	resubscribeDelay = time.Second
+	// Each shard extends the progress interval by progressCost, which keeps a follower without changes at 1.6 KB/s.
+	progressCost = 30 * time.Millisecond
+)
+
+// pushState is the life cycle of a shard in a subscription.
+type pushState uint8
+
+const (
+	pushOff pushState = iota
+	// pushJoining lasts from the request until the first push.
+	pushJoining
+	// pushActive mutes the doorbells.
+	pushActive
 )
 
 // shardPushes is the part of a followedShard that receives pushes.
 type shardPushes struct {
+	// pushSubscription is nil in pushOff.
 	pushSubscription *pushSubscription
-	// queuedPushes continue from the target of the shard's call. They stay valid after the subscription ends.
-	queuedPushes  []*pushedCall
-	resubscribeAt time.Duration
+	// queuedPushes continue from the reader's root. They stay valid in pushOff.
+	queuedPushes []*queuedPush
+	// pushedGeneration is the origin of the next push.
+	pushedGeneration uint64
+	resubscribeAt    time.Duration
+	// pushesExpireAt is when the confirmation of its last subscription expires. Until then the resumed doorbells need none.
+	pushesExpireAt time.Duration
+	startNumber    uint32
+	// diffBytes is the size of the diff in progress, or else of the last one, up to wire.MaxPushBytes.
+	diffBytes int32
+	pushState pushState
+	// hasWithheldBatch is true if the reader has advanced without a batch.
+	hasWithheldBatch bool
 }
 
-type pushedCall struct {
-	call  readCall
-	page  rootdiffv1.PageReadResult
-	to    wire.Root
-	depth uint8
-}
-
-// pushedCallPool holds the calls, with the memory of their changes, that a handler with ReuseBytes has finished.
-var pushedCallPool = sync.Pool{New: func() any { return new(pushedCall) }}
-
-// newPushedCall copies push. A quota charges the length of the changes, so they then get no spare capacity.
-func (f *follower) newPushedCall(push *wire.Push) (pushed *pushedCall) {
-	if f.options.ReuseBytes && f.quota == nil {
-		pushed = pushedCallPool.Get().(*pushedCall)
-		pushed.call.pooledPush = pushed
-	} else {
-		pushed = new(pushedCall)
+// setPushState mutes or resumes the doorbells, and leaves the subscription in pushOff.
+func (f *follower) setPushState(shard *followedShard, next pushState) {
+	if next == pushActive {
+		f.subscription.setMuted(shard.reader.shard, true)
+	} else if shard.pushState == pushActive {
+		// Its next doorbell says whether it has been behind since then.
+		confirmedAt := f.cluster.pushes.getConfirmedTime(shard.pushSubscription)
+		shard.markBehind(confirmedAt.Sub(processStart))
+		if !isConfirmationExpired(confirmedAt, time.Now()) {
+			shard.pushesExpireAt = confirmedAt.Sub(processStart) + staleLag
+		}
+		f.subscription.setMuted(shard.reader.shard, false)
 	}
-	page := &pushed.page
-	page.Changes, page.ChangeCount, page.Done = append(page.Changes[:0], push.Changes...), push.ChangeCount, true
-	pushed.call.result, pushed.to, pushed.depth = page, push.To, push.Depth
-	return pushed
-}
-
-// recyclePush follows the last use of call.
-func recyclePush(call *readCall) {
-	if call.pooledPush != nil {
-		pushedCallPool.Put(call.pooledPush)
+	shard.pushState = next
+	if s := shard.pushSubscription; next == pushOff {
+		shard.pushSubscription = nil
+		if s.shardCount--; s.shardCount == 0 {
+			f.cluster.pushes.unsubscribe(s)
+			delete(f.pushSubscriptions, s.pushRoute)
+		}
+		f.scheduleRootCheck(shard)
+		wait.Notify(f.subscription.wake)
 	}
 }
 
-// startPushes follows the handling of a diff that a doorbell caused and that fitted in one page.
-func (f *follower) startPushes(shard *followedShard, call *readCall, now time.Duration) {
-	if shard.pushSubscription != nil || call.nodeID == 0 || now < shard.resubscribeAt || f.ctx.Err() != nil {
+// canJoin reports whether the diff that shard needs is probably short. Pushes lack the reverted keys that a fenced sink needs.
+func (f *follower) canJoin(shard *followedShard) bool {
+	reader := &shard.reader
+	return shard.isLive() && reader.fromKind == rootExact && reader.slot == shard.slot && shard.reconciler == nil && shard.readFailureCount == 0 &&
+		shard.diffBytes <= wire.MaxPushBytes/2 && !f.options.FencedSink && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
+}
+
+// startPushes applies to a shard that needs a page, and does nothing if it should get one.
+func (f *follower) startPushes(shard *followedShard) {
+	if !f.canJoin(shard) {
 		return
 	}
-	f.collectDoorbells()
-	if shard.call != nil || shard.hasUnreadChanges() {
+	pushes, reader := &f.cluster.pushes, &shard.reader
+	route, found := pushes.selectRoute(reader.shard, reader.slot)
+	s := f.pushSubscriptions[route]
+	if found && s == nil {
+		s = pushes.subscribe(route, reader, min(time.Duration(len(f.shards))*progressCost, f.getMaxCursorDelay()), f)
+	}
+	if s == nil {
 		return
 	}
-	f.setPushSubscription(shard, f.cluster.pushes.subscribe(call.nodeID, call.isFallback, &shard.reader, func(s *pushSubscription, push wire.Push) {
-		f.receivePush(shard, s, &push)
-	}))
+	f.pushSubscriptions[route] = s
+	s.shardCount++
+	shard.pushSubscription, shard.pushedGeneration, shard.startNumber = s, reader.from.Generation, max(shard.startNumber+1, 1)
+	f.setPushState(shard, pushJoining)
+	pushes.sendShardRequest(s, &wire.PushShardRequest{PushAddress: wire.PushAddress{SubscriptionID: s.id, Shard: reader.shard, StartNumber: shard.startNumber},
+		From: reader.from, MinGeneration: shard.latest.Generation})
 }
 
-// setPushSubscription also keeps doorbells from waking a follower that has no use for them.
-func (f *follower) setPushSubscription(shard *followedShard, next *pushSubscription) {
-	if shard.pushSubscription != nil {
-		f.pushedShardCount--
+// stopPushes takes shard out of its subscription, and discards its queued pushes.
+func (f *follower) stopPushes(shard *followedShard) {
+	if s := shard.pushSubscription; s != nil {
+		f.cluster.pushes.sendShardRequest(s, &wire.PushShardRequest{PushAddress: wire.PushAddress{SubscriptionID: s.id, Shard: shard.reader.shard}})
+		f.leaveSubscription(shard, false)
+	}
+	f.discardQueuedPushes(shard)
+}
+
+// leaveSubscription lets shard join another at once if mayMove and it has had a push, which guarantees progress.
+func (f *follower) leaveSubscription(shard *followedShard, mayMove bool) {
+	if !mayMove || shard.pushState != pushActive {
 		shard.resubscribeAt = getMonotonicTime() + wait.AddJitter(resubscribeDelay)
 	}
-	if next != nil {
-		f.pushedShardCount++
-	}
-	shard.pushSubscription = next
-	f.subscription.isPassive.Store(f.pushedShardCount == len(f.shards))
+	f.setPushState(shard, pushOff)
 }
 
-// stopPushes unsubscribes shard and discards its queued pushes.
-func (f *follower) stopPushes(shard *followedShard) {
-	if shard.pushSubscription != nil {
-		f.cluster.pushes.unsubscribe(shard.pushSubscription)
-		f.setPushSubscription(shard, nil)
-	}
-	for _, pushed := range shard.queuedPushes {
-		f.reservedBytes -= len(pushed.page.Changes)
-		if f.quota != nil {
-			f.releaseQuota(len(pushed.page.Changes))
-		}
-	}
-	shard.queuedPushes = nil
-}
-
-// receivePush runs on a stream's or the monitor's goroutine.
-func (f *follower) receivePush(shard *followedShard, s *pushSubscription, push *wire.Push) {
+func (f *follower) endSubscription(s *pushSubscription, isNodeLate bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	byteCount := len(push.Changes)
-	switch {
-	case shard.pushSubscription != s:
-		return
-	case push.IsEnd:
-		f.setPushSubscription(shard, nil)
-	case len(shard.queuedPushes) >= maxQueuedPushCount || f.reservedBytes+byteCount > followBufferBytes ||
-		f.quota != nil && byteCount > 0 && !f.quota.GrowPage(byteCount):
-		f.stopPushes(shard)
-	default:
-		shard.queuedPushes = append(shard.queuedPushes, f.newPushedCall(push))
-		f.reservedBytes += byteCount
+	for index := 0; index < len(f.shards) && s.shardCount > 0; index++ {
+		if shard := &f.shards[index]; shard.pushSubscription == s {
+			if isNodeLate {
+				f.cluster.avoidPageReplica(shard.reader.shard, s.nodeID)
+			}
+			f.leaveSubscription(shard, true)
+			f.enqueueShard(shard)
+		}
 	}
-	f.enqueueShard(shard)
-	wait.Notify(f.subscription.wake)
 }
 
-// takePush makes the first queued push the call of shard, unless that has one.
-func (f *follower) takePush(shard *followedShard) {
-	if shard.call != nil || len(shard.queuedPushes) == 0 {
+func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder) error {
+	f.mutex.Lock()
+	defer func() {
+		hasBatch := !f.ready.isEmpty()
+		f.mutex.Unlock()
+		if hasBatch {
+			wait.Notify(f.subscription.wake)
+		}
+	}()
+	now := getMonotonicTime()
+	for decoder.Len() > 0 && peekSubscriptionID(*decoder) == s.id {
+		var push wire.Push
+		if decoder.ReadPush(&push); decoder.Err() != nil {
+			break
+		}
+		shard := f.findShard(push.Shard)
+		switch {
+		case shard == nil || shard.pushSubscription != s || shard.startNumber != push.StartNumber:
+		case push.Kind.IsEnd():
+			if push.Kind == wire.PushUnavailable {
+				f.cluster.avoidPageReplica(push.Shard, s.nodeID)
+			}
+			f.leaveSubscription(shard, push.Kind == wire.PushUnavailable)
+			f.enqueueShard(shard)
+		case push.FromGeneration != shard.pushedGeneration || push.To.Generation <= push.FromGeneration:
+			return wire.ErrMalformed
+		default:
+			f.acceptPush(shard, &push, now)
+		}
+	}
+	return decoder.Err()
+}
+
+func (f *follower) acceptPush(shard *followedShard, push *wire.Push, now time.Duration) {
+	if shard.needsCurrentRoot { // A doorbell has regressed since the request.
+		f.stopPushes(shard)
+		f.enqueueShard(shard)
 		return
 	}
-	pushed, reader := shard.queuedPushes[0], &shard.reader
-	invariants.Assertf(reader.fromKind == rootExact && !reader.isMidDiff() && !shard.isFailed, "shard %d has a push in the middle of a diff or after a failure", reader.shard)
-	shard.queuedPushes = slices.Delete(shard.queuedPushes, 0, 1)
-	reader.toKind, reader.to = rootExact, pushed.to
-	shard.call, shard.isCallDone, shard.callDepth, shard.reservedBytes = &pushed.call, true, pushed.depth, len(pushed.page.Changes)
-	if f.quota != nil {
-		shard.quotaBytes = shard.reservedBytes
+	if shard.pushState == pushJoining {
+		f.setPushState(shard, pushActive)
+		// A doorbell that is ahead of this push would never be reached if the rest changes no key of the filter.
+		if shard.latest.Compare(push.To.Position) > 0 {
+			shard.latest = push.To
+		}
+		shard.lagMarks = nil
 	}
-	f.callCount++
+	shard.pushedGeneration = push.To.Generation
+	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, push, now) {
+		return
+	}
+	if !f.queuePush(shard, push, now) {
+		f.stopPushes(shard)
+	}
+	shard.markBehind(now)
+	f.enqueueShard(shard)
+}
+
+// findShard returns nil for a shard that is not followed.
+func (f *follower) findShard(shardID uint32) *followedShard {
+	if len(f.shards) == int(f.cluster.shardCount) && shardID < f.cluster.shardCount {
+		return &f.shards[shardID]
+	}
+	if index, found := slices.BinarySearch(f.shardIDs, shardID); found {
+		return &f.shards[index]
+	}
+	return nil
+}
+
+// isConfirmed returns whether s is not stale, given what its doorbells say. It follows updateConfirmations.
+func (s *followedShard) isConfirmed(hasConfirmedDoorbells bool, now time.Duration) bool {
+	if s.pushState == pushActive {
+		return s.pushSubscription.isConfirmed
+	}
+	return hasConfirmedDoorbells || now < s.pushesExpireAt
+}
+
+// copyConfirmedShards returns a set that has those of the followed shards that are not stale.
+func (f *follower) copyConfirmedShards() shardSet {
+	confirmed, now := f.cluster.hub.copyConfirmedShards(), getMonotonicTime()
+	f.cluster.pushes.updateConfirmations(f.pushSubscriptions)
+	for index, shardID := range f.shardIDs {
+		confirmed.setShard(shardID, f.shards[index].isConfirmed(confirmed.hasShard(shardID), now))
+	}
+	return confirmed
 }

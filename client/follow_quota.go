@@ -76,6 +76,7 @@ func (f *follower) releaseQuota(byteCount int) {
 func (f *follower) dropCalls() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.stopRefresh()
 	for index := range f.shards {
 		f.dropCall(&f.shards[index])
 		f.stopPushes(&f.shards[index])

@@ -193,7 +193,7 @@ func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []Slo
 
 // addLag counts a shard as current only if the handler has applied its newest root and its doorbells arrive. It requires the mutex.
 func (r *reporter) addLag(report *rootdiffv1.ConsumerReport) {
-	confirmed := r.cluster.hub.copyConfirmedShards()
+	confirmed := r.copyConfirmedShards()
 	r.collectDoorbells()
 	wait.Notify(r.subscription.wake)
 	now := getMonotonicTime()

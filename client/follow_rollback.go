@@ -5,7 +5,7 @@ import "github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 // A page or a push can take a copy ahead of its shard's doorbells, which then cause no diff until they pass it. They reach
 // it within staleLag, unless the shard has lost that root, as after a restore of all its replicas from disk images. So a
 // copy that stays ahead asks for a diff to the current root, which the shard refuses if it lacks the copy's.
-// The functions require follower.mutex.
+// A replica confirms the roots of an active subscription instead. The functions require follower.mutex.
 
 // awaitedRoot is the root of a copy that was ahead of the doorbells.
 type awaitedRoot struct {
@@ -14,7 +14,7 @@ type awaitedRoot struct {
 }
 
 func (s *followedShard) isAheadOfDoorbells() bool {
-	return s.reader.fromKind == rootExact && !s.latest.Covers(s.reader.from)
+	return s.pushState != pushActive && s.reader.fromKind == rootExact && !s.latest.Covers(s.reader.from)
 }
 
 // detectRegression precedes the recording of a doorbell for root.
@@ -24,7 +24,7 @@ func (s *followedShard) detectRegression(root *wire.Root) {
 	}
 }
 
-// scheduleRootCheck follows a completed diff of shard.
+// scheduleRootCheck follows a completed diff of shard, or the end of its pushes.
 func (f *follower) scheduleRootCheck(shard *followedShard) {
 	if f.awaitedRoots == nil && shard.isAheadOfDoorbells() {
 		f.awaitedRoots = []awaitedRoot{}
@@ -39,7 +39,7 @@ func (f *follower) checkAwaitedRoots() {
 	f.collectDoorbells()
 	confirmed := f.cluster.hub.copyConfirmedShards()
 	for _, awaited := range f.awaitedRoots {
-		if shard := awaited.shard; confirmed.hasShard(shard.reader.shard) && !shard.latest.Covers(awaited.root) {
+		if shard := awaited.shard; shard.pushState != pushActive && confirmed.hasShard(shard.reader.shard) && !shard.latest.Covers(awaited.root) {
 			f.stopPushes(shard)
 			shard.needsCurrentRoot = true
 			f.enqueueShard(shard)

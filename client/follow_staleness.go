@@ -55,14 +55,18 @@ func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Du
 	if len(s.lagMarks) > 0 {
 		s.markBehind(s.lagMarks[0].since)
 	}
+	if len(s.queuedPushes) > 0 {
+		s.markBehind(s.queuedPushes[0].receivedAt)
+	}
 }
 
-// addOutdatedShards adds the shards whose copy is stale, although their doorbells arrive, to the sorted
-// staleShards of a heartbeat that was just taken. The caller holds the mutex.
-func (f *follower) addOutdatedShards(staleShards []uint32) []uint32 {
+// listStaleShards returns the shards whose copy is stale, given the sorted shards that a heartbeat has just
+// listed as unconfirmed. The caller holds the mutex.
+func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) {
 	lapsedShards := f.subscription.takeLapsedShards()
 	f.collectDoorbells() // The heartbeat covers the doorbells that preceded it.
-	now, unconfirmed := getMonotonicTime(), staleShards
+	f.cluster.pushes.updateConfirmations(f.pushSubscriptions)
+	now := getMonotonicTime()
 	for index, shardID := range f.shardIDs {
 		shard := &f.shards[index]
 		if shard.wasUnavailable || lapsedShards.hasShard(shardID) {
@@ -70,13 +74,12 @@ func (f *follower) addOutdatedShards(staleShards []uint32) []uint32 {
 		}
 		_, isUnconfirmed := slices.BinarySearch(unconfirmed, shardID)
 		isLagging := shard.isBehind && now-shard.behindSince >= staleLag
-		shard.wasUnavailable = isUnconfirmed || isLagging && shard.readFailureCount > 0
+		shard.wasUnavailable = !shard.isConfirmed(!isUnconfirmed, now) || isLagging && shard.readFailureCount > 0
 		if shard.wasUnavailable || isLagging && shard.hasBeenCurrent || shard.storedPosition.Compare(shard.requiredPosition) < 0 {
 			staleShards = append(staleShards, shardID)
 		}
 	}
-	slices.Sort(staleShards)
-	return slices.Compact(staleShards)
+	return staleShards
 }
 
 // saveLags passes the lag of each shard that has been current to the follower of the next assignment or cluster.
@@ -85,7 +88,7 @@ func (f *follower) saveLags() {
 	defer f.mutex.Unlock()
 	unconfirmed := newShardSet(f.cluster.shardCount, f.shardIDs...)
 	unconfirmed.removeAll(f.cluster.hub.copyConfirmedShards())
-	staleShards, now := f.addOutdatedShards(unconfirmed.listShards()), getMonotonicTime()
+	staleShards, now := f.listStaleShards(unconfirmed.listShards()), getMonotonicTime()
 	for index, shardID := range f.shardIDs {
 		shard := &f.shards[index]
 		shard.markBehind(now)

@@ -49,8 +49,9 @@ type follower struct {
 	reservedBytes  int
 	// callCount is the number of shards that have a call.
 	callCount, handlerCount int
-	pushedShardCount        int
 	window                  readWindow
+	pushSubscriptions       map[pushRoute]*pushSubscription
+	cursorRefresh
 	// awaitedRoots is nil unless a run of checkAwaitedRoots is scheduled.
 	awaitedRoots []awaitedRoot
 	// A reload is scheduled after a handler error or a refused cursor, and runs while no handler does.
@@ -73,7 +74,7 @@ type followedShard struct {
 	cursor Cursor
 	// snapshotRoot is set by prepareSnapshot.
 	snapshotRoot wire.Root
-	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress.
+	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress, or of the withheld batch.
 	latest    wire.Root
 	depths    wire.DepthHistory
 	callDepth uint8
@@ -132,7 +133,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 		return err
 	}
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
-	shard.reader.acceptsEarlierTarget = true
+	shard.reader.acceptsEarlierTarget, shard.hasWithheldBatch = true, false
 	f.adoptSlot(shard, cursor)
 	f.replaceSnapshot(shard)
 	shard.markBehind(getMonotonicTime())
@@ -147,23 +148,29 @@ func (s *followedShard) markBehind(since time.Duration) {
 }
 
 func (s *followedShard) hasUnreadChanges() bool {
-	return s.needsCurrentRoot || s.reader.isMidDiff() || s.latest.Compare(s.reader.from.Position) > 0 || s.reader.slot != s.slot
+	return s.needsCurrentRoot || s.reader.isMidDiff() || s.latest.Compare(s.reader.from.Position) > 0 || s.reader.slot != s.slot || len(s.queuedPushes) > 0
 }
 
 func (s *followedShard) needsPage() bool {
-	return s.call == nil && s.pushSubscription == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges() && (s.reconciler == nil || !s.isHandling)
+	isPushed := s.pushState != pushOff || len(s.queuedPushes) > 0
+	return !isPushed && s.call == nil && !s.isFailed && !s.isBackingOff && s.hasUnreadChanges() && (s.reconciler == nil || !s.isHandling)
 }
 
-func (s *followedShard) hasPage() bool { return s.isCallDone && !s.isHandling }
+// hasBatch reports whether a page or a push of s can be handled.
+func (s *followedShard) hasBatch() bool {
+	return (s.isCallDone || len(s.queuedPushes) > 0) && !s.isHandling
+}
 
 // enqueueShard puts shard into the queues that its state calls for. The state is checked again on removal.
 func (f *follower) enqueueShard(shard *followedShard) {
-	f.takePush(shard)
+	if shard.needsPage() {
+		f.startPushes(shard)
+	}
 	if !shard.isWaiting && shard.needsPage() {
 		shard.isWaiting = true
 		f.waiting.push(shard)
 	}
-	if !shard.isReady && shard.hasPage() {
+	if !shard.isReady && shard.hasBatch() {
 		shard.isReady = true
 		f.ready.push(shard)
 	}
@@ -195,13 +202,14 @@ func (f *follower) runLater(delay time.Duration, action func()) {
 
 func (f *follower) collectDoorbells() {
 	f.subscription.takeDoorbells(func(shardID uint32, depths wire.DepthHistory, root *wire.Root) {
-		index, _ := slices.BinarySearch(f.shardIDs, shardID)
-		shard := &f.shards[index]
+		shard := f.findShard(shardID)
 		shard.detectRegression(root)
 		shard.latest, shard.depths = *root, append(shard.depths[:0], depths...)
 		if shard.hasUnreadChanges() {
 			shard.recordUnreadDoorbell(f.subscription.dirtySince)
 			f.enqueueShard(shard)
+		} else if shard.call == nil && !shard.isHandling && !shard.isFailed {
+			shard.isBehind = false // It has missed nothing since it left a subscription.
 		}
 	})
 }
@@ -271,10 +279,12 @@ func (f *follower) handleCallDone(shard *followedShard, call *readCall) {
 
 // worker holds the buffers of one goroutine that runs jobs.
 type worker struct {
-	contexts    causeContexts
-	batch       *Batch
-	changes     []Change
-	staleShards []uint32
+	contexts causeContexts
+	batch    *Batch
+	changes  []Change
+	// pushed has the changes of a push.
+	pushed            rootdiffv1.PageReadResult
+	unconfirmedShards []uint32
 }
 
 func (f *follower) runWorker() {
@@ -316,8 +326,10 @@ func (f *follower) runNextJob(w *worker) bool {
 	default:
 		shard := f.ready.pop()
 		shard.isReady = false
-		if shard.hasPage() {
+		if shard.hasBatch() && shard.isCallDone {
 			f.deliverPage(w, shard)
+		} else if shard.hasBatch() {
+			f.deliverPush(w, shard)
 		}
 	}
 	return true
@@ -329,10 +341,11 @@ func (f *follower) sendNotifications(w *worker) bool {
 		return false
 	}
 	var isHeartbeatDue bool
+	var staleShards []uint32
 	if f.options.OnHeartbeat != nil {
-		w.staleShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.staleShards)
+		w.unconfirmedShards, isHeartbeatDue = f.subscription.takeHeartbeat(w.unconfirmedShards)
 		if isHeartbeatDue {
-			w.staleShards = f.addOutdatedShards(w.staleShards)
+			staleShards = f.listStaleShards(w.unconfirmedShards)
 		}
 	}
 	retriedErrors := f.errors
@@ -345,7 +358,7 @@ func (f *follower) sendNotifications(w *worker) bool {
 			f.options.OnError(err)
 		}
 		if isHeartbeatDue {
-			f.options.OnHeartbeat(slices.Clone(w.staleShards))
+			f.options.OnHeartbeat(staleShards)
 		}
 	})
 	f.isNotifying = false
@@ -354,7 +367,6 @@ func (f *follower) sendNotifications(w *worker) bool {
 
 func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	call, reader := shard.call, &shard.reader
-	defer recyclePush(call)
 	defer f.releaseQuota(shard.takeQuota())
 	f.dropCall(shard)
 	if call.err != nil {
@@ -373,57 +385,69 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		return
 	}
 	isSnapshot, isFirstPage := reader.fromKind == rootUnset, !reader.isMidDiff()
-	isShortLiveDiff := isFirstPage && page.Done && !shard.needsCurrentRoot
 	target, err := reader.consumePage(page)
 	if err != nil {
 		f.handleReadError(shard, apierror.Convert(err))
 		return
 	}
 	reader.acceptsEarlierTarget, shard.isResumed = false, shard.isResumed || page.IsToEarlier
-	if w.batch == nil || !f.options.ReuseBytes {
-		w.batch = new(Batch)
-	}
-	cursor := reader.getCursor()
-	*w.batch = Batch{Shard: reader.shard, PreviousCursor: shard.cursor, Cursor: cursor, Depth: max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth))),
-		SnapshotBegin: isSnapshot && isFirstPage, SnapshotEnd: isSnapshot && page.Done,
-		Done: page.Done, CaughtUp: page.Done && !shard.isResumed, Position: target.Position, Root: target.Hash,
-		Version: f.cluster.versionBase + target.Generation}
+	batch := f.newBatch(w, shard, target, max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth))))
+	batch.SnapshotBegin, batch.SnapshotEnd, batch.Done, batch.CaughtUp = isSnapshot && isFirstPage, isSnapshot && page.Done, page.Done, page.Done && !shard.isResumed
 	if page.Done {
 		shard.needsCurrentRoot, shard.isResumed = shard.isResumed, false
 	}
+	if isFirstPage {
+		shard.diffBytes = 0
+	}
+	shard.diffBytes = int32(min(int(shard.diffBytes)+len(page.Changes), wire.MaxPushBytes))
 	startedAt := getMonotonicTime()
 	f.window.recordPage(startedAt, len(page.Changes))
 	shard.markBehind(startedAt - time.Duration(page.FromAgeMs)*time.Millisecond)
-	shard.isHandling, shard.readFailureCount, shard.hasKnownAge = true, 0, !page.IsFromAgeUnknown
+	shard.readFailureCount, shard.hasKnownAge = 0, !page.IsFromAgeUnknown
 	if shard.cursor == "" && shard.openingGeneration == 0 {
 		shard.openingGeneration = target.Generation
 	}
+	f.handleBatch(w, shard, page, startedAt)
+	if f.options.ReuseBytes {
+		rpc.RecycleBuffer(call.buffer)
+	}
+}
+
+// newBatch sets w.batch to a batch without changes and flags, which leads to the reader's cursor.
+func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, depth uint8) *Batch {
+	if w.batch == nil || !f.options.ReuseBytes {
+		w.batch = new(Batch)
+	}
+	*w.batch = Batch{Shard: shard.reader.shard, PreviousCursor: shard.cursor, Cursor: shard.reader.getCursor(), Depth: depth,
+		Position: target.Position, Root: target.Hash, Version: f.cluster.versionBase + target.Generation}
+	return w.batch
+}
+
+// handleBatch calls the handler with w.batch and the changes of page, and records the result.
+func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1.PageReadResult, startedAt time.Duration) {
+	cursor, target, isDone := w.batch.Cursor, w.batch.Position, w.batch.Done
+	shard.isHandling, shard.hasWithheldBatch = true, false
 	f.handlerCount++
 	f.enqueueShard(shard)
 	f.requestPages()
 
-	f.runUnlocked(func() { err = f.callHandler(w, reader, page) })
+	var err error
+	f.runUnlocked(func() { err = f.callHandler(w, &shard.reader, page) })
 
-	if f.options.ReuseBytes {
-		rpc.RecycleBuffer(call.buffer)
-	}
 	f.finishHandlerCall(shard)
 	if err != nil {
 		f.dropCall(shard)
 		f.stopPushes(shard)
 		shard.isFailed = true
 		shard.handlerFailureCount++
-		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", reader.shard), shard.handlerFailureCount)
+		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", shard.reader.shard), shard.handlerFailureCount)
 		return
 	}
 	shard.cursor, shard.handlerFailureCount = cursor, 0
-	if page.Done {
-		shard.recordStoredDiff(target.Position, startedAt)
+	if isDone {
+		shard.recordStoredDiff(target, startedAt)
 		shard.hasKnownAge = true
 		f.scheduleRootCheck(shard)
-	}
-	if isShortLiveDiff && !f.options.FencedSink { // Pushes lack reverted keys.
-		f.startPushes(shard, call, startedAt)
 	}
 	f.enqueueShard(shard)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -36,6 +35,8 @@ type doorbellHub struct {
 	confirmedAt time.Time
 	buffer      shardSet
 	tickCount   int
+	// narrowingTick is when narrowFeed next runs.
+	narrowingTick int
 }
 
 // subscription is read by one goroutine at a time.
@@ -45,12 +46,12 @@ type subscription struct {
 	// cancel ends the subscriber with a cause.
 	cancel        context.CancelCauseFunc
 	hasHeartbeats bool
-	// isPassive is true while doorbells must not wake the subscriber.
-	isPassive atomic.Bool
 
 	// dirty holds the shards with an undelivered doorbell. The oldest of those left its relay at dirtySince.
 	shards, dirty shardSet
 	dirtySince    time.Duration
+	// muted holds the shards that setMuted has taken out of shards.
+	muted shardSet
 	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
 	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.
 	heldBack shardSet
@@ -67,7 +68,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	shardCount := h.cluster.shardCount
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	s := &subscription{hub: h, wake: make(chan struct{}, 1), cancel: cancel, hasHeartbeats: hasHeartbeats,
-		shards: newShardSet(shardCount, shards...), dirty: newSet(), heldBack: newSet(), lapsed: newSet()}
+		shards: newShardSet(shardCount, shards...), dirty: newSet(), muted: newSet(), heldBack: newSet(), lapsed: newSet()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
@@ -85,8 +86,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 		if !feedShards.isEmpty() {
 			shards, _ = wire.SelectShards(nil, shardCount)
 		}
-		feedShards.addAll(newShardSet(shardCount, shards...))
-		h.feed.planSources()
+		h.widenFeed(newShardSet(shardCount, shards...))
 	}
 	h.cluster.armMonitor()
 	return s
@@ -137,7 +137,7 @@ func (s *subscription) releaseHeldRoots() {
 }
 
 func (s *subscription) wakeIfDue() {
-	if s.isHeartbeatDue || !s.isPassive.Load() && !s.dirty.isEmpty() {
+	if s.isHeartbeatDue || !s.dirty.isEmpty() {
 		wait.Notify(s.wake)
 	}
 }
@@ -269,6 +269,7 @@ func (h *doorbellHub) handleTick(isLate bool) bool {
 	if h.feed == nil {
 		return false
 	}
+	h.narrowFeed()
 	h.feed.handleTick(isLate)
 	h.updateConfirmedShards()
 	h.tickCount++

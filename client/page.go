@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -96,21 +97,10 @@ func (e *pageEncoder) close() {
 	e.encode = nil
 }
 
-// prefetchBytes reads one byte per cache line. A page that has waited for its handler is no longer in
-// the CPU cache, and these misses overlap, whereas those of decoding depend on each other.
-//
-//go:noinline
-func prefetchBytes(data []byte) (sum byte) {
-	const cacheLineBytes = 64
-	for offset := 0; offset < len(data); offset += cacheLineBytes {
-		sum += data[offset]
-	}
-	return sum
-}
-
 // parseChanges is decodeChanges for a page that has waited.
 func (r *diffReader) parseChanges(changes []Change, page *rootdiffv1.PageReadResult) ([]Change, error) {
-	prefetchBytes(page.Changes)
+	// The page is no longer in the CPU cache. These misses overlap, whereas those of decoding depend on each other.
+	prefetch.ReadSlice(page.Changes)
 	changes, isValid := decodeChanges(changes, page)
 	if !isValid {
 		return changes, r.newMalformedPageError("its changes are truncated")

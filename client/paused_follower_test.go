@@ -14,40 +14,60 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
+// pushCounter is a pushReceiver.
+type pushCounter struct{ pushCount, endCount int }
+
+func (c *pushCounter) receivePushes(_ *pushSubscription, decoder *wire.Decoder) error {
+	c.pushCount++
+	decoder.ReadPush(new(wire.Push))
+	return nil
+}
+
+func (c *pushCounter) endSubscription(*pushSubscription, bool) { c.endCount++ }
+
 func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 	t.Parallel()
 	for name, scenario := range map[string]struct {
-		// tickInterval precedes each of tickCount ticks, and pushDelay the push.
-		tickInterval, pushDelay time.Duration
-		tickCount               int
-		expectsEnd              bool
+		// heartbeatCount heartbeats arrive on time. The push is built with the last, and arrives after pause.
+		heartbeatCount  int
+		pause           time.Duration
+		confirmationAge time.Duration
+		hasTick         bool
+		expectsEnd      bool
 	}{
-		"no pause":             {tickInterval: monitorInterval, tickCount: 30},
-		"push before the tick": {pushDelay: time.Minute, expectsEnd: true},
-		"tick before the push": {tickInterval: time.Minute, tickCount: 1, expectsEnd: true},
+		"no pause":             {heartbeatCount: 30, hasTick: true},
+		"first message":        {pause: time.Minute, expectsEnd: true},
+		"push before the tick": {heartbeatCount: 3, pause: time.Minute, expectsEnd: true},
+		"tick before the push": {heartbeatCount: 3, pause: time.Minute, hasTick: true, expectsEnd: true},
+		"old confirmation":     {heartbeatCount: 3, pause: time.Second, confirmationAge: time.Second, expectsEnd: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
-				// The relay's buffered frames were read first, so the shard is confirmed.
-				cluster := &cluster{shardCount: 1, hub: doorbellHub{rootTable: newRootTable(1), confirmed: newShardSet(1, 0)}}
-				stream := &pushStream{subscriptions: map[uint64]*pushSubscription{}}
-				hub := &pushHub{cluster: cluster, streams: map[uint32]*pushStream{1: stream}}
-				var received []wire.Push
-				subscription := hub.subscribe(1, false, &diffReader{selection: new(diffSelection)}, func(_ *pushSubscription, push wire.Push) {
-					received = append(received, push)
-				})
-				for range scenario.tickCount {
-					time.Sleep(scenario.tickInterval)
-					hub.handleTick(scenario.tickInterval > monitorInterval)
+				stream := &pushStream{nodeID: 1, cancel: func() {}, subscriptions: map[uint64]*pushSubscription{}}
+				cluster := &cluster{shardCount: 1, nodes: map[uint32]*node{1: {movedError: errClosed}}}
+				hub := &pushHub{cluster: cluster, streams: map[uint32]*pushStream{1: stream}, failedAt: map[uint32]time.Duration{}}
+				var received pushCounter
+				subscription, openedAt := hub.subscribe(pushRoute{nodeID: 1}, &diffReader{selection: new(diffSelection)}, 0, &received), time.Now()
+				encodeMessage := func(confirmationAge time.Duration, pushes ...byte) []byte {
+					heartbeat := wire.PushHeartbeat{Clock: time.Since(openedAt) + 1, ConfirmationAge: confirmationAge, Interval: wire.MinPushHeartbeatInterval}
+					encoded, err := (&rootdiffv1.Pushes{Pushes: append(wire.AppendPushHeartbeat(nil, heartbeat), pushes...)}).MarshalVT()
+					require.NoError(t, err)
+					return encoded
 				}
-				time.Sleep(scenario.pushDelay)
-				push := wire.Push{SubscriptionID: subscription.id, To: wire.Root{Position: Position{Epoch: 1, Generation: 1}}}
-				encoded, err := (&rootdiffv1.Pushes{Pushes: wire.AppendPushHeader(nil, &push, 0)}).MarshalVT()
-				require.NoError(t, err)
-				require.NoError(t, hub.deliverPushes(stream, encoded))
-				require.Len(t, received, 1)
-				require.Equal(t, scenario.expectsEnd, received[0].IsEnd)
-				require.Equal(t, scenario.expectsEnd, len(stream.unsentIDs) == 1, "the node gets a cancellation")
+				for range scenario.heartbeatCount {
+					time.Sleep(monitorInterval)
+					hub.handleTick(false)
+					require.NoError(t, hub.deliverMessage(stream, encodeMessage(0)))
+				}
+				push := wire.Push{PushAddress: wire.PushAddress{SubscriptionID: subscription.id}, To: wire.Root{Position: Position{Epoch: 1, Generation: 1}}}
+				encoded := encodeMessage(scenario.confirmationAge, wire.AppendPushHeader(nil, &push, 0)...)
+				time.Sleep(scenario.pause)
+				if scenario.hasTick {
+					hub.handleTick(scenario.pause > 0)
+				}
+				err := hub.deliverMessage(stream, encoded)
+				require.Equal(t, scenario.expectsEnd, received.pushCount == 0)
+				require.Equal(t, scenario.expectsEnd, err != nil || received.endCount == 1)
 			})
 		})
 	}

@@ -9,97 +9,196 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
-	// pushTimeoutTicks is how long a subscription may stay behind a doorbell: 400 to 500 ms, which exceeds a
-	// node's longest tick and wire.MaxEmptyPushDelay.
-	pushTimeoutTicks = 4
+	// maxHeartbeatDelay is how long a stream's next message may be overdue.
+	maxHeartbeatDelay = 4 * monitorInterval
+	// A subscription ends after about maxSubscriptionIdleTime without a push, so that an idle cluster sends no heartbeats. One on a
+	// fallback replica ends after that time in any case.
+	maxSubscriptionIdleTime = idlePrimaryStreamTicks * monitorInterval
 	// maxPushRequestCount and maxPushRequestBytes keep a message below a node's limits.
 	maxPushRequestCount = 256
 	maxPushRequestBytes = messageBytes
 )
 
+var errLatePushes = apierror.New(apierror.Unavailable, "pushes arrived after their confirmation had expired")
+
 // pushHub shares one PushChanges stream per node among the followers of a Client.
 //
-// A stream has no heartbeats, since the doorbells tell what it owes: a subscription ends if it stays behind
-// them, or if they stop. After any end the follower reads pages, so nothing here retries.
+// A stream's heartbeats take the place of its shards' doorbells. A stream that is late or has failed ends its
+// subscriptions, whose followers then use doorbells again, so nothing here retries.
 type pushHub struct {
 	cluster *cluster
 
-	// mutex follows follower.mutex and doorbellHub.mutex, and is not held during a call of receive. It guards
-	// the streams and subscriptions too.
+	// mutex follows follower.mutex and doorbellHub.mutex, and is not held during a call of a pushReceiver. It guards
+	// the streams too.
 	mutex   sync.Mutex
 	streams map[uint32]*pushStream
-	// failedAt holds when each node's last stream failed, as that of a node without PushChanges does at once.
+	// failedAt holds when each node's last stream failed.
 	failedAt map[uint32]time.Duration
 }
 
 type pushStream struct {
 	nodeID        uint32
 	cancel        context.CancelFunc
-	wake          chan struct{}
 	subscriptions map[uint64]*pushSubscription
-	// unsentRequests and unsentIDs wait for the sender.
-	unsentRequests []*rootdiffv1.PushSubscription
-	unsentIDs      []uint64
-	idleTickCount  int
+	idleTickCount int
+
+	// call is nil until the stream is open. unsent waits for it, and for the goroutine that runs while isSending.
+	call      grpc.ClientStream
+	unsent    []*rootdiffv1.PushRequests
+	isSending bool
+	// unsentBytes is the size of the last of unsent.
+	unsentBytes int
+
+	clock relayClock
+	// builtAt is when the node built the last message, and heartbeatInterval when the next is due. With that message, the
+	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets both times.
+	builtAt, confirmedAt time.Time
+	heartbeatInterval    time.Duration
+	// probe is a request for an empty diff of one of the node's shards, without an ID.
+	probe *rootdiffv1.PageRead
 }
 
+// pushReceiver is a follower. Its methods do not block.
+type pushReceiver interface {
+	// receivePushes reads the pushes of s that come next in decoder, of which there is at least one. It must not retain their bytes.
+	receivePushes(s *pushSubscription, decoder *wire.Decoder) error
+	// endSubscription follows the removal of s from its stream.
+	endSubscription(s *pushSubscription, isNodeLate bool)
+}
+
+// pushSubscription is the shards that one follower gets from one node.
 type pushSubscription struct {
-	id     uint64
-	shard  uint32
-	stream *pushStream
-	// receive gets consecutive pushes, and then at most one end. It must not block or retain the changes. Only
-	// the end can overlap with another call.
-	receive func(*pushSubscription, wire.Push)
+	pushRoute
+	id       uint64
+	stream   *pushStream
+	receiver pushReceiver
+	// remainingTickCount, which the hub's mutex guards, runs out after maxSubscriptionIdleTime.
+	remainingTickCount int
+
+	// The receiver owns the remaining fields. isConfirmed is set by updateConfirmations.
+	shardCount  int
+	isConfirmed bool
+}
+
+// pushRoute tells a follower's subscriptions apart.
+type pushRoute struct {
+	nodeID uint32
 	// isFallback is true on a replica that substitutes for the shard's primary one.
 	isFallback bool
-	prefixes   [][]byte
-
-	// root is the target of the last push. awaited is a doorbell that it has been behind for lateTickCount ticks.
-	root          wire.Root
-	awaited       wire.Position
-	lateTickCount int
-	// ageTickCount counts from the last push, or on a fallback replica from the start.
-	ageTickCount int
-	// checkedAt is the time of the start or of the last tick. It stops advancing once it has expired, as in a pause of the
-	// process, since the pushes that were buffered meanwhile may lead to roots that have expired and that no hold covers.
-	checkedAt time.Time
+	slot       SlotID
 }
 
-// subscribe asks nodeID for the diffs of a shard after from. It returns nil if that node has recently failed.
-func (h *pushHub) subscribe(nodeID uint32, isFallback bool, reader *diffReader, receive func(*pushSubscription, wire.Push)) *pushSubscription {
+// selectRoute returns the replica that would serve a page of shard, without those whose stream has recently failed.
+func (h *pushHub) selectRoute(shard uint32, slot SlotID) (route pushRoute, found bool) {
+	c := h.cluster
+	replicas, fallbackID := c.routing.Load().getReplicas(shard), c.getFallbackReplica(fallbackKey{shard, pageLane})
+	startIndex := 1
+	if fallbackID != 0 {
+		startIndex = c.getIndexAfter(shard, fallbackID) + len(replicas) - 1
+	}
+	for offset := range replicas {
+		nodeID := replicas[(startIndex+offset)%len(replicas)]
+		if node := c.getNode(nodeID); node != nil && !node.isDown() && !h.hasRecentlyFailed(nodeID) {
+			return pushRoute{nodeID, nodeID != replicas[1%len(replicas)], slot}, true
+		}
+	}
+	return route, false
+}
+
+func (h *pushHub) hasRecentlyFailed(nodeID uint32) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	stream := h.getStream(nodeID)
+	failedAt, hasFailed := h.failedAt[nodeID]
+	return hasFailed && getMonotonicTime()-failedAt < fallbackLifetime
+}
+
+// subscribe returns a subscription without shards, or nil if the node has no address. reader is that of its first shard.
+func (h *pushHub) subscribe(route pushRoute, reader *diffReader, progressInterval time.Duration, receiver pushReceiver) *pushSubscription {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stream, selection := h.getStream(route.nodeID), reader.selection
 	if stream == nil {
 		return nil
 	}
-	s := &pushSubscription{id: h.cluster.lastRequestID.Add(1), shard: reader.shard, stream: stream, receive: receive, isFallback: isFallback,
-		prefixes: reader.selection.prefixes, root: reader.from, checkedAt: time.Now()}
+	if len(stream.subscriptions) == 0 {
+		stream.builtAt = time.Now()
+		stream.confirmedAt = stream.builtAt
+		stream.probe = &rootdiffv1.PageRead{Shard: reader.shard, From: reader.from.ToProto(), Prefixes: selection.prefixes}
+	}
+	s := &pushSubscription{pushRoute: route, id: h.cluster.lastRequestID.Add(1), stream: stream, receiver: receiver,
+		remainingTickCount: int(wait.AddJitter(maxSubscriptionIdleTime) / monitorInterval)}
 	stream.subscriptions[s.id] = s
-	stream.unsentRequests = append(stream.unsentRequests, &rootdiffv1.PushSubscription{Id: s.id, Shard: s.shard, From: reader.from.ToProto(),
-		Prefixes: reader.selection.prefixes, KeysOnly: reader.selection.keysOnly, OldValues: reader.selection.oldValues,
-		SlotNameHash: reader.slot.NameHash, SlotNumber: reader.slot.Number})
-	wait.Notify(stream.wake)
+	request := &rootdiffv1.PushSubscription{Id: s.id, ProgressIntervalMs: uint32(progressInterval.Milliseconds()), Prefixes: selection.prefixes,
+		KeysOnly: selection.keysOnly, OldValues: selection.oldValues, SlotNameHash: route.slot.NameHash, SlotNumber: route.slot.Number}
+	message := h.getUnsentMessage(stream, request.SizeVT())
+	message.Subscriptions = append(message.Subscriptions, request)
 	return s
 }
 
-// unsubscribe ends s without a call of receive, although one may be under way.
+// sendShardRequest does nothing if s has been removed from its stream. Its receiver then gets endSubscription.
+func (h *pushHub) sendShardRequest(s *pushSubscription, request *wire.PushShardRequest) {
+	const maxShardRequestBytes = 96
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if s.stream.subscriptions[s.id] != nil {
+		message := h.getUnsentMessage(s.stream, maxShardRequestBytes)
+		message.ShardRequests = wire.AppendPushShardRequest(message.ShardRequests, request)
+	}
+}
+
+// unsubscribe ends s without a call of its receiver, although one may be under way.
 func (h *pushHub) unsubscribe(s *pushSubscription) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	s.cancelLocked()
+	h.cancelSubscription(s)
 }
 
-func (s *pushSubscription) cancelLocked() {
-	if stream := s.stream; stream.subscriptions[s.id] != nil {
-		delete(stream.subscriptions, s.id)
-		stream.unsentIDs = append(stream.unsentIDs, s.id)
-		wait.Notify(stream.wake)
+// cancelSubscription requires the mutex, as do getUnsentMessage, startSender, getStream and removeStream.
+func (h *pushHub) cancelSubscription(s *pushSubscription) {
+	const maxIDBytes = 10
+	if s.stream.subscriptions[s.id] != nil {
+		delete(s.stream.subscriptions, s.id)
+		message := h.getUnsentMessage(s.stream, maxIDBytes)
+		message.CancelledIds = append(message.CancelledIds, s.id)
+	}
+}
+
+// getUnsentMessage returns the message to which the caller adds byteCount bytes.
+func (h *pushHub) getUnsentMessage(stream *pushStream, byteCount int) *rootdiffv1.PushRequests {
+	if count := len(stream.unsent); count == 0 || stream.unsentBytes >= maxPushRequestBytes || len(stream.unsent[count-1].Subscriptions) >= maxPushRequestCount {
+		stream.unsent, stream.unsentBytes = append(stream.unsent, new(rootdiffv1.PushRequests)), 0
+	}
+	stream.unsentBytes += byteCount
+	h.startSender(stream)
+	return stream.unsent[len(stream.unsent)-1]
+}
+
+func (h *pushHub) startSender(stream *pushStream) {
+	if stream.call != nil && !stream.isSending && len(stream.unsent) > 0 {
+		stream.isSending = true
+		go h.sendRequests(stream)
+	}
+}
+
+// sendRequests ignores a failed send, which the receiver sees too.
+func (h *pushHub) sendRequests(stream *pushStream) {
+	for {
+		h.mutex.Lock()
+		messages := stream.unsent
+		stream.unsent, stream.isSending = nil, len(messages) > 0
+		h.mutex.Unlock()
+		if len(messages) == 0 {
+			return
+		}
+		for _, message := range messages {
+			_ = stream.call.SendMsg(message)
+		}
 	}
 }
 
@@ -107,9 +206,8 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 	if stream := h.streams[nodeID]; stream != nil {
 		return stream
 	}
-	failedAt, hasFailed := h.failedAt[nodeID]
 	address, isKnown := h.cluster.routing.Load().findAddress(nodeID)
-	if !isKnown || hasFailed && getMonotonicTime()-failedAt < fallbackLifetime {
+	if !isKnown {
 		return nil
 	}
 	connection, err := h.cluster.client.getConnection(address)
@@ -120,167 +218,143 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 		h.streams, h.failedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}
 	}
 	ctx, cancel := context.WithCancel(h.cluster.lifetime)
-	stream := &pushStream{nodeID: nodeID, cancel: cancel, wake: make(chan struct{}, 1), subscriptions: map[uint64]*pushSubscription{}}
+	stream := &pushStream{nodeID: nodeID, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval}
 	h.streams[nodeID] = stream
 	go h.runStream(ctx, stream, connection)
 	return stream
 }
 
-// runStream ends the subscriptions of stream once it fails. The pages that replace them report the reason.
-func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection *grpc.ClientConn) {
-	call, err := rootdiffv1.NewPushClient(connection).PushChanges(ctx)
-	if err == nil {
-		go h.sendRequests(ctx, stream, call)
-	}
-	var message rpc.Borrowed
-	for err == nil {
-		err = call.RecvMsg(&message)
-		if err == nil {
-			err = h.deliverPushes(stream, message.Data)
-		}
-		message.Release()
-	}
+// removeStream returns the subscriptions of a stream that has failed or is late.
+func (h *pushHub) removeStream(stream *pushStream) map[uint64]*pushSubscription {
 	stream.cancel()
-	h.mutex.Lock()
 	ended := stream.subscriptions
 	stream.subscriptions = nil
 	if h.streams[stream.nodeID] == stream {
 		delete(h.streams, stream.nodeID)
 		h.failedAt[stream.nodeID] = getMonotonicTime()
 	}
+	return ended
+}
+
+// runStream ends the subscriptions of stream once it fails. If the cause persists, the pages that replace them report it.
+func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection *grpc.ClientConn) {
+	if call, err := rootdiffv1.NewPushClient(connection).PushChanges(ctx); err == nil {
+		h.mutex.Lock()
+		stream.call = call
+		h.startSender(stream)
+		h.mutex.Unlock()
+		_ = rpc.ReceiveEach(call, func(message []byte) error { return h.deliverMessage(stream, message) })
+	}
+	h.mutex.Lock()
+	ended := h.removeStream(stream)
 	h.mutex.Unlock()
 	for _, s := range ended {
-		s.receive(s, wire.Push{IsEnd: true})
+		s.receiver.endSubscription(s, false)
 	}
 }
 
-// sendRequests returns after a failed send, which the receiver sees too.
-func (h *pushHub) sendRequests(ctx context.Context, stream *pushStream, call grpc.ClientStream) {
-	for {
-		select {
-		case <-stream.wake:
-		case <-ctx.Done():
-			return
-		}
-		h.mutex.Lock()
-		requests, cancelledIDs := stream.unsentRequests, stream.unsentIDs
-		stream.unsentRequests, stream.unsentIDs = nil, nil
-		h.mutex.Unlock()
-		for len(requests) > 0 || len(cancelledIDs) > 0 {
-			message, byteCount := new(rootdiffv1.PushRequests), 0
-			for len(requests) > 0 && byteCount < maxPushRequestBytes && len(message.Subscriptions) < maxPushRequestCount {
-				byteCount += requests[0].SizeVT()
-				message.Subscriptions, requests = append(message.Subscriptions, requests[0]), requests[1:]
-			}
-			if len(requests) == 0 {
-				message.CancelledIds, cancelledIDs = cancelledIDs, nil
-			}
-			if call.SendMsg(message) != nil {
-				return
-			}
-		}
-	}
-}
-
-func (h *pushHub) deliverPushes(stream *pushStream, encoded []byte) error {
+// deliverMessage refuses a message that may have been buffered through a pause of the process. Its roots may have expired, and
+// no hold covers them.
+func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	var message rootdiffv1.Pushes
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	receivedAt := time.Now()
-	for decoder := wire.NewDecoder(message.Pushes); decoder.Len() > 0; {
-		push := decoder.ReadPush()
-		if err := decoder.Err(); err != nil {
-			return err
+	decoder := wire.NewDecoder(message.Pushes)
+	heartbeat, now := decoder.ReadPushHeartbeat(), time.Now()
+	stream.clock.recordFrame(heartbeat.Clock, now)
+	confirmedAt := stream.clock.builtAt.Add(-heartbeat.ConfirmationAge)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(stream.subscriptions) > 0 && (isConfirmationExpired(stream.builtAt, now) || isConfirmationExpired(confirmedAt, now)) {
+		return errLatePushes
+	}
+	for decoder.Len() > 0 {
+		s := stream.subscriptions[peekSubscriptionID(decoder)]
+		if s == nil {
+			decoder.ReadPush(new(wire.Push))
+			continue
 		}
-		s, err := h.recordPush(stream, &push, receivedAt)
+		if !s.isFallback {
+			s.remainingTickCount = int(maxSubscriptionIdleTime / monitorInterval)
+		}
+		h.mutex.Unlock()
+		err := s.receiver.receivePushes(s, &decoder)
+		h.mutex.Lock()
 		if err != nil {
 			return err
 		}
-		if s != nil {
-			s.receive(s, push)
-		}
 	}
-	return nil
+	if decoder.Err() == nil {
+		stream.builtAt, stream.confirmedAt, stream.heartbeatInterval = stream.clock.builtAt, confirmedAt, heartbeat.Interval
+	}
+	return decoder.Err()
 }
 
-// recordPush returns the subscription of push, or nil if that was cancelled. It replaces a push of unknown age with an end.
-func (h *pushHub) recordPush(stream *pushStream, push *wire.Push, receivedAt time.Time) (*pushSubscription, error) {
+func peekSubscriptionID(decoder wire.Decoder) uint64 { return decoder.ReadUvarint() }
+
+func (h *pushHub) getConfirmedTime(s *pushSubscription) time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	s := stream.subscriptions[push.SubscriptionID]
-	switch {
-	case s == nil:
-	case push.IsEnd:
-		delete(stream.subscriptions, s.id)
-	case push.FromGeneration != s.root.Generation || push.To.Compare(s.root.Position) <= 0:
-		return nil, wire.ErrMalformed
-	case isConfirmationExpired(s.checkedAt, receivedAt):
-		s.cancelLocked()
-		*push = wire.Push{IsEnd: true}
-	default:
-		s.root = push.To
-		if !s.isFallback {
-			s.ageTickCount = 0
-		}
-	}
-	return s, nil
+	return s.stream.confirmedAt
 }
 
-// handleTick ends the subscriptions that are late, stale or unused, and reports whether there are streams.
+// updateConfirmations sets isConfirmed of each of subscriptions, whose receiver is the caller.
+func (h *pushHub) updateConfirmations(subscriptions map[pushRoute]*pushSubscription) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := time.Now()
+	for _, s := range subscriptions {
+		s.isConfirmed = !isConfirmationExpired(s.stream.confirmedAt, now)
+	}
+}
+
+// isOverdue reports whether the next message should have arrived. After a late tick it may be waiting for a goroutine that has
+// not run yet, so such a tick decides only once the last one has expired.
+func (s *pushStream) isOverdue(now time.Time, isTickLate bool) bool {
+	return !isTickLate && now.Sub(s.builtAt) > s.heartbeatInterval+maxHeartbeatDelay || isConfirmationExpired(s.builtAt, now)
+}
+
+// handleTick ends the streams and subscriptions that are late or unused, and reports whether there are streams.
 func (h *pushHub) handleTick(isLate bool) bool {
-	var ended, timedOut, probed []*pushSubscription
-	doorbells := &h.cluster.hub
-	doorbells.mutex.RLock()
+	var actions []func()
 	h.mutex.Lock()
 	now := time.Now()
 	for nodeID, stream := range h.streams {
-		earlierCount := len(probed)
-		for _, s := range stream.subscriptions {
-			if !isConfirmationExpired(s.checkedAt, now) {
-				s.checkedAt = now
+		if len(stream.subscriptions) == 0 {
+			if stream.idleTickCount++; stream.idleTickCount >= idleStreamTicks {
+				stream.cancel()
+				delete(h.streams, nodeID)
 			}
-			isTimedOut, isExpired := s.countTick(doorbells.roots[s.shard].Position, isLate)
-			if isTimedOut {
-				timedOut = append(timedOut, s)
-			}
-			isSuspect := isTimedOut || !doorbells.confirmed.hasShard(s.shard)
-			if isSuspect && len(probed) == earlierCount {
-				probed = append(probed, s)
-			}
-			if isSuspect || isExpired {
-				s.cancelLocked()
-				ended = append(ended, s)
+			continue
+		}
+		stream.idleTickCount = 0
+		if stream.isOverdue(now, isLate) {
+			actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
+			for _, s := range h.removeStream(stream) {
+				actions = append(actions, func() { s.receiver.endSubscription(s, true) })
 			}
 		}
-		stream.idleTickCount++
-		if len(stream.subscriptions) > 0 {
-			stream.idleTickCount = 0
-		} else if stream.idleTickCount >= idleStreamTicks {
-			stream.cancel()
-			delete(h.streams, nodeID)
+		for _, s := range stream.subscriptions {
+			if s.remainingTickCount--; s.remainingTickCount <= 0 {
+				h.cancelSubscription(s)
+				actions = append(actions, func() { s.receiver.endSubscription(s, false) })
+			}
 		}
 	}
 	hasStreams := len(h.streams) > 0
 	h.mutex.Unlock()
-	doorbells.mutex.RUnlock()
-	for _, s := range probed {
-		h.probeNode(s)
-	}
-	for _, s := range timedOut {
-		h.cluster.avoidPageReplica(s.shard, s.stream.nodeID)
-	}
-	for _, s := range ended {
-		s.receive(s, wire.Push{IsEnd: true})
+	for _, action := range actions {
+		action()
 	}
 	return hasStreams
 }
 
-// probeNode requests an empty diff from the node of s, which has ended, so that the page stream detects a
+// probeNode requests an empty diff from a node whose stream was late, so that the page stream detects a
 // partition while it lasts. The connection would otherwise stay open with unacknowledged bytes, and TCP's
 // retransmission backoff would stall the first pages after healing.
-func (h *pushHub) probeNode(s *pushSubscription) {
-	node := h.cluster.getNode(s.stream.nodeID)
+func (h *pushHub) probeNode(nodeID uint32, probe *rootdiffv1.PageRead) {
+	node := h.cluster.getNode(nodeID)
 	if node == nil {
 		return
 	}
@@ -290,24 +364,13 @@ func (h *pushHub) probeNode(s *pushSubscription) {
 	}
 	ctx, cancel := context.WithCancel(h.cluster.lifetime)
 	cancel() // The call is not retried.
-	call := h.cluster.newRead(ctx, s.shard, pagesField)
-	call.setRequest(&rootdiffv1.PageRead{Id: call.id, Shard: s.shard, From: s.root.ToProto(), To: s.root.ToProto(), Prefixes: s.prefixes})
+	call := h.cluster.newRead(ctx, probe.Shard, pagesField)
+	probe.Id, probe.To = call.id, probe.From
+	call.setRequest(probe)
 	_ = stream.enqueue(nil, call) // A stream that has failed needs no probe.
 }
 
-// countTick compares s with the latest doorbell. After a late tick, pushes may be waiting for a goroutine that
-// has not run yet, so such a tick decides only at twice the limit.
-func (s *pushSubscription) countTick(latest wire.Position, isLate bool) (isTimedOut, isExpired bool) {
-	s.ageTickCount++
-	s.lateTickCount++
-	if s.root.Compare(s.awaited) >= 0 {
-		s.awaited, s.lateTickCount = latest, 0
-	}
-	isTimedOut = s.lateTickCount >= 2*pushTimeoutTicks || s.lateTickCount >= pushTimeoutTicks && !isLate
-	return isTimedOut, s.ageTickCount >= idlePrimaryStreamTicks || s.isFallback && s.ageTickCount >= int(fallbackLifetime/monitorInterval)
-}
-
-// avoidPageReplica makes the next pages of shard come from the replica after nodeID.
+// avoidPageReplica makes the next pages and pushes of shard come from the replica after nodeID.
 func (c *cluster) avoidPageReplica(shard, nodeID uint32) {
 	replicas := c.routing.Load().getReplicas(shard)
 	if len(replicas) > 0 {

@@ -17,14 +17,18 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// fakePushes is the part of a fakeCluster that pushes. Unless isEnabled, its nodes refuse that as released ones do.
+// fakePushes is the part of a fakeCluster that pushes. Unless isEnabled, its nodes refuse that.
 type fakePushes struct {
 	isEnabled bool
-	// fault may change each push, and withholds it by returning false.
-	fault                        func(*wire.Push) bool
-	subscriptionCount, pushCount int
+	// fault may change each push, and withholds it by returning false. The node then sends no heartbeat either.
+	fault func(*fakeNode, *wire.Push) bool
+	// memberCount counts the pairs of a subscription and a shard.
+	memberCount, pushCount int
+	// lastNodeID sent the last push.
+	lastNodeID uint32
 }
 
 type fakePushServer struct {
@@ -32,59 +36,103 @@ type fakePushServer struct {
 	node *fakeNode
 }
 
-// PushChanges sends one push per version, so that a slow consumer falls behind.
+// fakePushStream is guarded by the cluster's mutex.
+type fakePushStream struct {
+	node          *fakeNode
+	subscriptions map[uint64]*rootdiffv1.PushSubscription
+	// members is keyed by addresses without a start number.
+	members map[wire.PushAddress]*wire.PushShardRequest
+}
+
+func (s *fakePushStream) removeMembers(isRemoved func(wire.PushAddress) bool) {
+	for address := range s.members {
+		if isRemoved(address) {
+			delete(s.members, address)
+			s.node.cluster.pushes.memberCount--
+		}
+	}
+}
+
+func (s *fakePushStream) applyRequests(requests *rootdiffv1.PushRequests) {
+	for _, request := range requests.Subscriptions {
+		s.subscriptions[request.Id] = request
+	}
+	for decoder := wire.NewDecoder(requests.ShardRequests); decoder.Len() > 0; {
+		request := decoder.ReadPushShardRequest()
+		key := wire.PushAddress{SubscriptionID: request.SubscriptionID, Shard: request.Shard}
+		s.removeMembers(func(address wire.PushAddress) bool { return address == key })
+		if request.StartNumber != 0 {
+			s.members[key] = &request
+			s.node.cluster.pushes.memberCount++
+		}
+	}
+	s.removeMembers(func(address wire.PushAddress) bool {
+		return slices.Contains(requests.CancelledIds, address.SubscriptionID)
+	})
+}
+
+// buildPush returns the next push of member, or nil. Only the first covers several versions, so that a slow consumer falls behind.
+func (s *fakePushStream) buildPush(member *wire.PushShardRequest) *wire.Push {
+	shard, prefixes := s.node.cluster.shards[member.Shard], s.subscriptions[member.SubscriptionID].Prefixes
+	if s.node.isStale {
+		return &wire.Push{PushAddress: member.PushAddress, Kind: wire.PushUnavailable}
+	}
+	if member.From.Generation == shard.getCurrent().root.Generation {
+		return nil
+	}
+	previous, next := shard.versions[member.From.Generation], shard.versions[max(member.From.Generation+1, member.MinGeneration)]
+	page, _ := shard.readPage(&rootdiffv1.PageRead{From: member.From.ToProto(), To: next.root.ToProto(), Prefixes: prefixes})
+	push := &wire.Push{PushAddress: member.PushAddress, FromGeneration: member.From.Generation, To: next.root, Depth: next.depth, ChangeCount: page.ChangeCount, Changes: page.Changes}
+	if !page.Done {
+		push.Kind = wire.PushRefused
+	} else if page.ChangeCount == 0 && len(prefixes) > 0 {
+		push.Kind = wire.PushProgress
+	}
+	var change Change
+	for reader := wire.NewChangeReader(page.Changes); reader.Next(&change); {
+		oldHash, hash := tree.HashValue([]byte(previous.contents[string(change.Key)].value)), tree.HashValue(change.Value)
+		push.Fingerprints = append(push.Fingerprints, oldHash[0], oldHash[1], hash[0], hash[1])
+	}
+	return push
+}
+
+// appendPushes returns nil if the node is silent.
+func (s *fakePushStream) appendPushes(buffer []byte) []byte {
+	pushes := &s.node.cluster.pushes
+	for key, member := range s.members {
+		push := s.buildPush(member)
+		if s.node.isSilent || push != nil && pushes.fault != nil && !pushes.fault(s.node, push) {
+			return nil
+		}
+		if push == nil {
+			continue
+		}
+		buffer, member.From = wire.AppendPushHeader(buffer, push, len(push.Changes)), push.To
+		if push.Kind.IsEnd() {
+			s.removeMembers(func(address wire.PushAddress) bool { return address == key })
+		} else {
+			buffer, pushes.pushCount, pushes.lastNodeID = append(append(buffer, push.Changes...), push.Fingerprints...), pushes.pushCount+1, s.node.id
+		}
+	}
+	return buffer
+}
+
 func (s fakePushServer) PushChanges(stream grpc.BidiStreamingServer[rootdiffv1.PushRequests, rootdiffv1.Pushes]) error {
-	f, subscriptions, isEnabled := s.node.cluster, map[uint64]*rootdiffv1.PushSubscription{}, false
+	f, isEnabled, openedAt := s.node.cluster, false, time.Now()
 	f.runLocked(func() { isEnabled = f.pushes.isEnabled })
 	if !isEnabled {
 		return s.UnimplementedPushServer.PushChanges(stream)
 	}
-	removeSubscription := func(id uint64) {
-		if subscriptions[id] != nil {
-			delete(subscriptions, id)
-			f.pushes.subscriptionCount--
-		}
-	}
+	state := &fakePushStream{s.node, map[uint64]*rootdiffv1.PushSubscription{}, map[wire.PushAddress]*wire.PushShardRequest{}}
 	go func() {
 		for requests, err := stream.Recv(); err == nil; requests, err = stream.Recv() {
-			f.runLocked(func() {
-				for _, request := range requests.Subscriptions {
-					subscriptions[request.Id] = request
-					f.pushes.subscriptionCount++
-				}
-				for _, id := range requests.CancelledIds {
-					removeSubscription(id)
-				}
-			})
+			f.runLocked(func() { state.applyRequests(requests) })
 		}
-		f.runLocked(func() {
-			for id := range subscriptions {
-				removeSubscription(id)
-			}
-		})
+		f.runLocked(func() { state.removeMembers(func(wire.PushAddress) bool { return true }) })
 	}()
 	for wait.Sleep(stream.Context(), time.Millisecond) {
-		var message rootdiffv1.Pushes
-		f.runLocked(func() {
-			for id, request := range subscriptions {
-				shard, generation := f.shards[request.Shard], request.From.Generation
-				if generation == shard.getCurrent().root.Generation {
-					continue
-				}
-				next := shard.versions[generation+1]
-				page, _ := shard.readPage(&rootdiffv1.PageRead{From: request.From, To: next.root.ToProto(), Prefixes: request.Prefixes})
-				push := wire.Push{SubscriptionID: id, IsEnd: !page.Done, FromGeneration: generation, To: next.root, Depth: next.depth, ChangeCount: page.ChangeCount}
-				if f.pushes.fault != nil && !f.pushes.fault(&push) {
-					continue
-				}
-				message.Pushes, request.From = wire.AppendPushHeader(message.Pushes, &push, len(page.Changes)), next.root.ToProto()
-				if push.IsEnd {
-					removeSubscription(id)
-				} else {
-					message.Pushes, f.pushes.pushCount = append(message.Pushes, page.Changes...), f.pushes.pushCount+1
-				}
-			}
-		})
+		message := rootdiffv1.Pushes{Pushes: wire.AppendPushHeartbeat(nil, wire.PushHeartbeat{Clock: time.Since(openedAt), Interval: wire.MinPushHeartbeatInterval})}
+		f.runLocked(func() { message.Pushes = state.appendPushes(message.Pushes) })
 		if len(message.Pushes) > 0 && stream.Send(&message) != nil {
 			break
 		}
@@ -111,7 +159,7 @@ type pushFixture struct {
 }
 
 // startPushFixture returns once the follower has subscribed.
-func startPushFixture(t *testing.T) *pushFixture {
+func startPushFixture(t *testing.T, prefixes ...[]byte) *pushFixture {
 	t.Parallel()
 	f := &pushFixture{t: t, fake: startFakeCluster(t, 1), contents: map[string]string{}}
 	f.fake.runLocked(func() {
@@ -122,7 +170,7 @@ func startPushFixture(t *testing.T) *pushFixture {
 		}
 	})
 	f.client = f.fake.newClient(t, Config{})
-	options := FollowOptions{ReuseBytes: true, OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) {
+	options := FollowOptions{Prefixes: prefixes, ReuseBytes: true, OnError: func(error) {}, LoadCursors: func(context.Context) (map[uint32]Cursor, error) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		return map[uint32]Cursor{0: f.cursor}, nil
@@ -147,6 +195,7 @@ func (f *pushFixture) applyBatch(_ context.Context, batch *Batch) error {
 	for _, change := range batch.Changes {
 		_, found := f.contents[string(change.Key)]
 		assert.Equal(f.t, change.Kind != ChangeAdd, found, "%s of %s", change.Kind, change.Key)
+		assert.NotEqual(f.t, f.contents[string(change.Key)], string(change.Value), "%s of %s", change.Kind, change.Key)
 		f.contents[string(change.Key)] = string(change.Value)
 	}
 	f.cursor, f.batchCount = batch.Cursor, f.batchCount+1
@@ -169,7 +218,9 @@ func (f *pushFixture) waitForCopy() {
 	waitUntil(f.t, "the copy is current", func() bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
-		return maps.Equal(f.fake.getContents(), f.contents)
+		expected := f.fake.getContents()
+		delete(expected, "other")
+		return maps.Equal(expected, f.contents)
 	})
 }
 
@@ -202,17 +253,95 @@ func TestCaughtUpFollowerRequestsNoPages(t *testing.T) {
 	require.Equal(t, earlierCount+20, f.getPushes().pushCount)
 	f.fake.runLocked(func() { assert.Empty(t, f.pageNodeIDs) })
 	f.stop()
-	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().subscriptionCount == 0 })
+	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().memberCount == 0 })
 }
 
-func TestSlowFollowerFallsBackToOneNetDiff(t *testing.T) {
+func (f *pushFixture) getBatchCount() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.batchCount
+}
+
+// waitForPushedRoot returns once the follower has received the push of the shard's current root.
+func (f *pushFixture) waitForPushedRoot() {
+	var expected uint64
+	f.fake.runLocked(func() { expected = f.fake.shards[0].getCurrent().root.Generation })
+	waitUntil(f.t, "the last push arrives", func() (isReceived bool) {
+		f.visitFollower(func(follower *follower) { isReceived = follower.shards[0].pushedGeneration == expected })
+		return isReceived
+	})
+}
+
+// visitFollower calls visit under the mutex of the follower, if that has a subscription.
+func (f *pushFixture) visitFollower(visit func(*follower)) {
+	var found *follower
+	hub := &f.client.cluster.Load().pushes
+	hub.mutex.Lock()
+	for _, stream := range hub.streams {
+		for _, s := range stream.subscriptions {
+			found = s.receiver.(*follower)
+		}
+	}
+	hub.mutex.Unlock()
+	if found != nil {
+		found.mutex.Lock()
+		defer found.mutex.Unlock()
+		visit(found)
+	}
+}
+
+func TestSlowFollowerGetsMergedPushes(t *testing.T) {
 	f := startPushFixture(t)
-	resume := make(chan struct{})
+	earlierCount, resume := f.getBatchCount(), make(chan struct{})
 	f.setOnBatch(func(*Batch) error { <-resume; return nil })
 	for range 30 {
 		f.writeKey()
 	}
-	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().subscriptionCount == 0 })
+	f.waitForPushedRoot()
+	close(resume)
+	f.waitForCopy()
+	require.LessOrEqual(t, f.getBatchCount(), earlierCount+2)
+	f.fake.runLocked(func() { assert.Empty(t, f.pageNodeIDs) })
+}
+
+func TestShardWithoutMatchingWritesGetsABatchOnlyAtTheRefresh(t *testing.T) {
+	f := startPushFixture(t, []byte("key"))
+	routing := *f.client.cluster.Load().routing.Load()
+	routing.retentionMargin = time.Hour
+	f.client.cluster.Load().routing.Store(&routing)
+	earlierCount := f.getBatchCount()
+	for index := range 5 {
+		putValue(t, f.client, "other", fmt.Sprint(index))
+	}
+	f.waitForPushedRoot()
+	f.writeKey()
+	f.waitForCopy()
+	putValue(t, f.client, "other", "last")
+	f.waitForPushedRoot()
+	require.Equal(t, earlierCount+1, f.getBatchCount())
+
+	batches := make(chan Batch, 1)
+	f.setOnBatch(func(batch *Batch) error { batches <- *batch; return nil })
+	f.visitFollower(func(follower *follower) {
+		assert.Equal(t, minRefreshInterval, follower.refreshInterval)
+		follower.refreshTimer.Reset(0)
+	})
+	batch := receive(t, batches)
+	f.fake.runLocked(func() {
+		assert.Equal(t, []any{f.fake.shards[0].getCurrent().root.Position, true, 0}, []any{batch.Position, batch.CaughtUp, len(batch.Changes)})
+		assert.Empty(t, f.pageNodeIDs)
+	})
+}
+
+func TestSlowFollowerOfRevertedKeysFallsBackToOneNetDiff(t *testing.T) {
+	f := startPushFixture(t)
+	resume := make(chan struct{})
+	f.setOnBatch(func(*Batch) error { <-resume; return nil })
+	for index := range 30 {
+		putValue(t, f.client, "key0", fmt.Sprint("toggle", index%2))
+	}
+	f.writeKey()
+	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().memberCount == 0 })
 	// Each doorbell that arrived after the handler resumed would cause a diff of its own.
 	var latest wire.Root
 	f.fake.runLocked(func() { latest = f.fake.shards[0].getCurrent().root })
@@ -250,30 +379,61 @@ func TestHandlerErrorDiscardsQueuedPushes(t *testing.T) {
 	f.waitForSubscription()
 }
 
-func TestFaultyPushesFallBackToPages(t *testing.T) {
-	for name, scenario := range map[string]struct {
-		fault           func(*wire.Push) bool
-		expectedNodeIDs []uint32
-	}{
-		"ended":           {func(push *wire.Push) bool { push.IsEnd = true; return true }, []uint32{2}},
-		"not consecutive": {func(push *wire.Push) bool { push.FromGeneration++; return true }, []uint32{2}},
-		// Node 2 gets only a probe.
-		"withheld": {func(*wire.Push) bool { return false }, []uint32{2, 3}},
-	} {
+func TestRefusedPushesFallBackToPages(t *testing.T) {
+	f := startPushFixture(t)
+	f.fake.runLocked(func() {
+		f.fake.pushes.fault = func(_ *fakeNode, push *wire.Push) bool { push.Kind = wire.PushRefused; return true }
+	})
+	f.writeKey()
+	f.waitForCopy()
+	f.fake.runLocked(func() { assert.Equal(t, []uint32{2}, f.pageNodeIDs) })
+}
+
+var pushFaults = map[string]struct {
+	fault func(*wire.Push) bool
+	// probedNodeIDs get a page request if only node 2 has the fault, and expectedNodeIDs if all have it.
+	probedNodeIDs, expectedNodeIDs []uint32
+}{
+	"unavailable":     {func(push *wire.Push) bool { push.Kind = wire.PushUnavailable; return true }, nil, []uint32{1}},
+	"not consecutive": {func(push *wire.Push) bool { push.FromGeneration++; return true }, nil, []uint32{2}},
+	"withheld":        {func(*wire.Push) bool { return false }, []uint32{2}, []uint32{1, 2, 3}},
+}
+
+func (f *pushFixture) waitForPageRequests(expectedNodeIDs []uint32) {
+	waitUntil(f.t, "the expected nodes got page requests", func() (isEqual bool) {
+		f.fake.runLocked(func() { isEqual = slices.Equal(expectedNodeIDs, slices.Sorted(slices.Values(f.pageNodeIDs))) })
+		return isEqual
+	})
+}
+
+func TestShardMovesFromAFaultyReplicaWithoutAPage(t *testing.T) {
+	for name, scenario := range pushFaults {
 		t.Run(name, func(t *testing.T) {
 			f := startPushFixture(t)
-			f.fake.runLocked(func() { f.fake.pushes.fault = scenario.fault })
+			f.fake.runLocked(func() {
+				f.fake.pushes.fault = func(node *fakeNode, push *wire.Push) bool { return node.id != 2 || scenario.fault(push) }
+			})
 			f.writeKey()
 			f.waitForCopy()
-			waitUntil(t, "the expected nodes got page requests", func() (isEqual bool) {
-				f.fake.runLocked(func() { isEqual = slices.Equal(scenario.expectedNodeIDs, slices.Sorted(slices.Values(f.pageNodeIDs))) })
-				return isEqual
-			})
+			require.EqualValues(t, 3, f.getPushes().lastNodeID)
+			f.waitForPageRequests(scenario.probedNodeIDs)
 		})
 	}
 }
 
-func TestStaleShardEndsItsSubscriptionAndRevealsASilentNode(t *testing.T) {
+func TestFaultyPushesOfTwoReplicasFallBackToPages(t *testing.T) {
+	for name, scenario := range pushFaults {
+		t.Run(name, func(t *testing.T) {
+			f := startPushFixture(t)
+			f.fake.runLocked(func() { f.fake.pushes.fault = func(_ *fakeNode, push *wire.Push) bool { return scenario.fault(push) } })
+			f.writeKey()
+			f.waitForCopy()
+			f.waitForPageRequests(scenario.expectedNodeIDs)
+		})
+	}
+}
+
+func TestSilentNodeEndsItsSubscriptionAndIsRevealed(t *testing.T) {
 	f := startPushFixture(t)
 	f.fake.runLocked(func() {
 		for _, node := range f.fake.nodes {
@@ -281,6 +441,6 @@ func TestStaleShardEndsItsSubscriptionAndRevealsASilentNode(t *testing.T) {
 		}
 		f.fake.nodes[1].isSilent = true
 	})
-	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().subscriptionCount == 0 })
+	waitUntil(t, "the subscription is cancelled", func() bool { return f.getPushes().memberCount == 0 })
 	waitUntil(t, "the node is down", f.client.cluster.Load().getNode(2).isDown)
 }

@@ -64,8 +64,6 @@ type readCall struct {
 	rangeStart []byte
 	// encoder, if set, turns the changes of a page into encoded.
 	encoder *pageEncoder
-	// pooledPush, if set, contains the call, which was never sent.
-	pooledPush *pushedCall
 	// onDone runs once, after result or err is set, never inside start. It must not block. If it is
 	// nil, use wait.
 	onDone func()

@@ -323,6 +323,17 @@ func (p *relayPlanner) requestShards(source *relaySource, shards shardSet) {
 	p.effects.startStream(source)
 }
 
+// removeShards must leave at least one shard. A source that would have none is left to reviseSources.
+func (p *relayPlanner) removeShards(removed shardSet) {
+	p.shards.removeAll(removed)
+	for _, source := range p.sources {
+		remaining := slices.Clone(source.requested)
+		if remaining.removeAll(removed); !remaining.isEmpty() && source.requested.hasAny(removed) {
+			p.requestShards(source, remaining)
+		}
+	}
+}
+
 func (p *relayPlanner) isOpen(relayID uint32) bool {
 	return slices.ContainsFunc(p.sources, func(source *relaySource) bool { return source.relayID == relayID })
 }

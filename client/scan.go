@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -172,7 +173,7 @@ func (s *shardScanner) readNext() (bool, error) {
 	// The pages of all shards exceed the CPU cache, so each is fetched a few records at a time.
 	if s.changes.Len()-len(s.uncachedBytes) < scanPrefetchBytes/4 {
 		byteCount := min(len(s.uncachedBytes), scanPrefetchBytes)
-		prefetchBytes(s.uncachedBytes[:byteCount])
+		prefetch.ReadSlice(s.uncachedBytes[:byteCount])
 		s.uncachedBytes = s.uncachedBytes[byteCount:]
 	}
 	for !s.changes.Next(&s.change) {

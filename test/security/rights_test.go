@@ -143,9 +143,9 @@ func newShardWrite(operations ...wire.Operation) *v1.Requests {
 	return &v1.Requests{Writes: wire.AppendShardWrite(nil, &wire.ShardWrite{ID: 1, Command: wire.Command{Sequence: 1, Transactions: wire.AppendTransaction(nil, 0, operations)}})}
 }
 
-// newPushRequest names an unknown root, so a node that accepts the request answers with the end of the subscription.
+// newPushRequest has no shard, so a node that accepts the request answers with a heartbeat.
 func newPushRequest(prefixes [][]byte) *v1.PushRequests {
-	return &v1.PushRequests{Subscriptions: []*v1.PushSubscription{{Id: 1, From: wire.Root{}.ToProto(), Prefixes: prefixes}}}
+	return &v1.PushRequests{Subscriptions: []*v1.PushSubscription{{Id: 1, Prefixes: prefixes}}}
 }
 
 func (f *rightsFixture) listGRPCCases() []grpcCase {

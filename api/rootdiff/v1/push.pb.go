@@ -21,11 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// The fields apply in their order.
 type PushRequests struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Subscriptions []*PushSubscription    `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
-	// These apply after subscriptions. Unknown IDs are ignored.
-	CancelledIds  []uint64 `protobuf:"varint,2,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
+	// Packed requests, each of which adds a shard to a subscription or removes it.
+	ShardRequests []byte `protobuf:"bytes,2,opt,name=shard_requests,json=shardRequests,proto3" json:"shard_requests,omitempty"`
+	// Unknown IDs are ignored.
+	CancelledIds  []uint64 `protobuf:"varint,3,rep,packed,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,6 +70,13 @@ func (x *PushRequests) GetSubscriptions() []*PushSubscription {
 	return nil
 }
 
+func (x *PushRequests) GetShardRequests() []byte {
+	if x != nil {
+		return x.ShardRequests
+	}
+	return nil
+}
+
 func (x *PushRequests) GetCancelledIds() []uint64 {
 	if x != nil {
 		return x.CancelledIds
@@ -74,21 +84,20 @@ func (x *PushRequests) GetCancelledIds() []uint64 {
 	return nil
 }
 
-// PushSubscription asks for consecutive diffs of one shard. Its fields are as in PageRead.
+// PushSubscription is a filter, which at first has no shards. Its fields are as in PageRead.
 type PushSubscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique within the stream.
-	Id    uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard uint32 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	// A root that this replica has published within the last seconds.
-	From          *Root    `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	Prefixes      [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
-	KeysOnly      bool     `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
-	OldValues     bool     `protobuf:"varint,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
-	SlotNameHash  uint64   `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
-	SlotNumber    uint64   `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How often it gets the roots of the shards that have advanced without a change of its keys.
+	ProgressIntervalMs uint32   `protobuf:"varint,2,opt,name=progress_interval_ms,json=progressIntervalMs,proto3" json:"progress_interval_ms,omitempty"`
+	Prefixes           [][]byte `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	KeysOnly           bool     `protobuf:"varint,5,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	OldValues          bool     `protobuf:"varint,6,opt,name=old_values,json=oldValues,proto3" json:"old_values,omitempty"`
+	SlotNameHash       uint64   `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
+	SlotNumber         uint64   `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PushSubscription) Reset() {
@@ -128,18 +137,11 @@ func (x *PushSubscription) GetId() uint64 {
 	return 0
 }
 
-func (x *PushSubscription) GetShard() uint32 {
+func (x *PushSubscription) GetProgressIntervalMs() uint32 {
 	if x != nil {
-		return x.Shard
+		return x.ProgressIntervalMs
 	}
 	return 0
-}
-
-func (x *PushSubscription) GetFrom() *Root {
-	if x != nil {
-		return x.From
-	}
-	return nil
 }
 
 func (x *PushSubscription) GetPrefixes() [][]byte {
@@ -179,7 +181,7 @@ func (x *PushSubscription) GetSlotNumber() uint64 {
 
 type Pushes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Packed pushes: each is a complete diff, or the end of a subscription.
+	// A packed heartbeat, and any number of packed pushes.
 	Pushes        []byte `protobuf:"bytes,1,opt,name=pushes,proto3" json:"pushes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -226,14 +228,14 @@ var File_api_rootdiff_v1_push_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_push_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/rootdiff/v1/push.proto\x12\vrootdiff.v1\x1a\x1dapi/rootdiff/v1/replica.proto\"x\n" +
+	"\x1aapi/rootdiff/v1/push.proto\x12\vrootdiff.v1\"\x9f\x01\n" +
 	"\fPushRequests\x12C\n" +
-	"\rsubscriptions\x18\x01 \x03(\v2\x1d.rootdiff.v1.PushSubscriptionR\rsubscriptions\x12#\n" +
-	"\rcancelled_ids\x18\x02 \x03(\x04R\fcancelledIds\"\xfe\x01\n" +
+	"\rsubscriptions\x18\x01 \x03(\v2\x1d.rootdiff.v1.PushSubscriptionR\rsubscriptions\x12%\n" +
+	"\x0eshard_requests\x18\x02 \x01(\fR\rshardRequests\x12#\n" +
+	"\rcancelled_ids\x18\x03 \x03(\x04R\fcancelledIds\"\xf3\x01\n" +
 	"\x10PushSubscription\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
-	"\x04from\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04from\x12\x1a\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x120\n" +
+	"\x14progress_interval_ms\x18\x02 \x01(\rR\x12progressIntervalMs\x12\x1a\n" +
 	"\bprefixes\x18\x04 \x03(\fR\bprefixes\x12\x1b\n" +
 	"\tkeys_only\x18\x05 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
@@ -261,16 +263,14 @@ var file_api_rootdiff_v1_push_proto_goTypes = []any{
 	(*PushRequests)(nil),     // 0: rootdiff.v1.PushRequests
 	(*PushSubscription)(nil), // 1: rootdiff.v1.PushSubscription
 	(*Pushes)(nil),           // 2: rootdiff.v1.Pushes
-	(*Root)(nil),             // 3: rootdiff.v1.Root
 }
 var file_api_rootdiff_v1_push_proto_depIdxs = []int32{
 	1, // 0: rootdiff.v1.PushRequests.subscriptions:type_name -> rootdiff.v1.PushSubscription
-	3, // 1: rootdiff.v1.PushSubscription.from:type_name -> rootdiff.v1.Root
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_push_proto_init() }
@@ -278,7 +278,6 @@ func file_api_rootdiff_v1_push_proto_init() {
 	if File_api_rootdiff_v1_push_proto != nil {
 		return
 	}
-	file_api_rootdiff_v1_replica_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

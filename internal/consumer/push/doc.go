@@ -1,15 +1,20 @@
 // Package push sends consumers that have caught up their diffs, without a request for each.
 //
-// A subscription names a shard, a filter and the root that its consumer has. The subscriptions of one
-// shard that need the same values form a feed. In each tick, a feed whose shard has advanced reads one
-// diff, for the union of its filters, and copies to each subscription its key ranges. A subscriber is one
-// stream. It gets one message when the last of its feeds has been read, or at the next tick if one is slow.
+// A subscriber is one stream, and a subscription one of its filters, on any number of shards. A feed is a shard with the
+// subscriptions that are its members. In each tick, a feed whose shard has advanced lists the written keys once, finds
+// their subscriptions in the node's index of prefixes, encodes each needed change once, and copies to each member its
+// key ranges. The work thus follows the changes: a member whose keys were not written costs nothing. It learns the
+// feed's root at its progress interval. A subscriber gets at most one message per tick.
 //
-// Pushes are an optimization of doorbells and pages, which remain the contract. Whatever is unusual ends
-// the subscription or its stream, and the consumer then reads pages: an old root, a long diff, a read
-// error, a replica without a recent quorum confirmation, a stream that is read slowly. So nothing here
-// retries, queues without a bound, or decides that a root has expired.
+// Each message is a heartbeat that bounds the age of the feeds' quorum confirmations, so a consumer needs no doorbells for
+// a pushed shard. A feed whose confirmation is too old removes its members.
 //
-// The commit path only wakes the ticker, through doorbell.Slots. Each feed is read on its own goroutine,
-// so a stalled disk delays no other. One mutex guards all state, and is never held during I/O.
+// Pushes are an optimization of doorbells and pages, which remain the contract. Whatever is unusual removes the member or
+// ends its stream, and the consumer then uses another replica or reads pages: an old root, a long diff, a read error, a
+// stream that is read slowly. So nothing here retries, queues without a bound, or decides that a root has expired.
+//
+// The commit path only wakes the loop, through doorbell.Slots. A few goroutines share the reads of a tick, and more are
+// added while reads wait, so a stalled disk delays no other feed.
+//
+// Lock order: Service.mutex, feed.mutex, subscriber.mutex. None is held during a read.
 package push

@@ -3,22 +3,27 @@ package push
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
+// SlotChecker is the part of a replica that knows the slots of held consumers.
+type SlotChecker interface {
+	// CheckSlot returns an error unless slot may get the roots that were published before the call.
+	CheckSlot(slot wire.SlotID) error
+}
+
 // Replica is a local replica that may answer requests.
 type Replica struct {
 	Store interface {
-		ReadDiffPage(history.DiffRequest) (history.DiffPage, error)
+		ReadLiveDiff(history.LiveDiffRequest, *history.LiveDiff) error
 	}
-	// Slots.CheckSlot returns an error unless slot may get the roots that were published before the call.
-	Slots interface{ CheckSlot(slot wire.SlotID) error }
+	Slots SlotChecker
 	// ClockMs is the shard clock.
 	ClockMs uint64
 	// ConfirmedAt is the latest time at which the replica's published root is known to have been current.
@@ -37,35 +42,50 @@ type Config struct {
 
 // Stats is a snapshot of a Service's gauges and counters.
 type Stats struct {
-	SubscriptionCount int
-	// EndedCount counts the subscriptions that the node refused or ended by itself.
+	// MemberCount counts the pairs of a subscription and a shard, and EndedCount those that the node refused or ended by itself.
+	MemberCount                                               int
 	ReadCount, PushCount, MessageCount, BytesSent, EndedCount uint64
 }
 
-// Service pushes the diffs of one node. It has no timer while no subscribed shard advances.
+// Service pushes the diffs of one node. It has no timer while there is no subscription.
 type Service struct {
 	config     Config
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	wake       chan struct{}
+	status     atomic.Pointer[nodeStatus]
+	counters   struct{ readCount, pushCount, messageCount, sentBytes, endedCount atomic.Uint64 }
 
-	mutex sync.Mutex // Guards the fields below, and the feeds, subscribers and subscriptions.
-	feeds map[feedKey]*feed
-	// feedCounts holds the number of feeds of each shard that has any.
-	feedCounts map[uint32]int
-	// tick numbers the ticks.
-	tick uint64
-	// waitingSubscribers have a feed that was started in the current tick.
-	waitingSubscribers []*subscriber
-	stats              Stats
+	mutex       sync.Mutex // Guards the fields below.
+	subscribers []*subscriber
+	feeds       map[uint32]*feed
+	// activeFeeds include every feed that has a member or a joiner. The commit path wakes the loop for them.
+	activeFeeds []*feed
+	// The next tick rebuilds index if there are unindexed subscriptions, or it has prefixes of closed ones.
+	index                  *prefixIndex
+	unindexed              []*subscription
+	hasClosedPrefixes      bool
+	subscriptionCount      int
+	lastSubscriptionNumber uint64
+
+	// dueMutex follows subscriber.mutex, and guards the subscribers whose message the current tick sends.
+	dueMutex       sync.Mutex
+	dueSubscribers []*subscriber
+}
+
+// nodeStatus is what the heartbeats of a tick report. It is immutable.
+type nodeStatus struct {
+	// confirmedAt is the oldest confirmation of a feed that has members.
+	confirmedAt       time.Time
+	heartbeatInterval time.Duration
 }
 
 // NewService returns an idle Service.
 func NewService(config Config) *Service {
-	s := &Service{config: config, wake: make(chan struct{}, 1), feeds: map[feedKey]*feed{}, feedCounts: map[uint32]int{}}
+	s := &Service{config: config, wake: make(chan struct{}, 1), feeds: map[uint32]*feed{}, index: new(prefixIndex)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go(s.runTicker)
+	s.goroutines.Go((&fanOutLoop{Service: s}).run)
 	return s
 }
 
@@ -77,65 +97,36 @@ func (s *Service) Close() {
 
 // Stats returns the current gauges and counters.
 func (s *Service) Stats() Stats {
+	counters := &s.counters
+	stats := Stats{ReadCount: counters.readCount.Load(), PushCount: counters.pushCount.Load(), MessageCount: counters.messageCount.Load(),
+		BytesSent: counters.sentBytes.Load(), EndedCount: counters.endedCount.Load()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.stats
+	for _, f := range s.activeFeeds {
+		f.mutex.Lock()
+		stats.MemberCount += len(f.filteredMembers) + len(f.unfilteredMembers)
+		f.mutex.Unlock()
+	}
+	return stats
 }
 
-// runTicker follows each tick with a pause in proportion to its pushes, since each can cost a message
-// here or in a gateway. A quiet node thus adds no delay.
-func (s *Service) runTicker() {
-	poll := time.NewTimer(0)
-	defer poll.Stop()
-	for {
-		select {
-		case <-s.wake:
-		case <-poll.C:
-		case <-s.ctx.Done():
-			return
-		}
-		now := time.Now()
-		maxInterval := s.config.Admission.GetInterval(now, admission.FrameCadence, admission.ManyMessages)
-		dueCount, hasUnfinishedWork := s.runTick(now, maxInterval)
-		if hasUnfinishedWork {
-			poll.Reset(maxInterval)
-		}
-		wait.Sleep(s.ctx, s.config.Admission.GetInterval(now, admission.FrameCadence, dueCount)-time.Since(now))
+// getFeed requires the mutex, as does activateFeed.
+func (s *Service) getFeed(shard uint32) *feed {
+	if s.feeds[shard] == nil {
+		s.feeds[shard] = newFeed(shard)
+	}
+	return s.feeds[shard]
+}
+
+func (s *Service) activateFeed(f *feed) {
+	if !f.isActive {
+		f.isActive, s.activeFeeds = true, append(s.activeFeeds, f)
+		s.config.Slots.SetListening(f.shard, s.wake, true)
 	}
 }
 
-// runTick starts the feeds that have something to send, and returns the number of their subscriptions.
-// hasUnfinishedWork is true if another tick must follow within maxInterval, even if no shard advances.
-func (s *Service) runTick(now time.Time, maxInterval time.Duration) (dueCount int, hasUnfinishedWork bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, subscriber := range s.waitingSubscribers {
-		subscriber.awaitedCount = 0
-		subscriber.flushPushes()
-	}
-	clear(s.waitingSubscribers)
-	s.tick, s.waitingSubscribers = s.tick+1, s.waitingSubscribers[:0]
-	// The next tick may be maxInterval away, so an empty push that could not wait for it is sent now.
-	emptyPushCutoff := now.Add(maxInterval - wire.MaxEmptyPushDelay)
-	for _, f := range s.feeds {
-		if f.isReading {
-			f.hasMissedTick = true
-			continue
-		}
-		if !f.prepareRead(s.config.Slots.GetLatest(f.shard), emptyPushCutoff) {
-			hasUnfinishedWork = hasUnfinishedWork || f.hasWithheldPush
-			continue
-		}
-		for _, subscription := range f.reading {
-			subscriber := subscription.subscriber
-			if subscriber.awaitedCount == 0 {
-				s.waitingSubscribers = append(s.waitingSubscribers, subscriber)
-			}
-			subscriber.awaitedCount++
-		}
-		dueCount, hasUnfinishedWork = dueCount+len(f.reading), true
-		read := feedRead{service: s, feed: f, tick: s.tick, emptyPushCutoff: emptyPushCutoff}
-		s.goroutines.Go(read.runRead)
-	}
-	return dueCount, hasUnfinishedWork
+func (s *Service) addDueSubscriber(due *subscriber) {
+	s.dueMutex.Lock()
+	defer s.dueMutex.Unlock()
+	s.dueSubscribers = append(s.dueSubscribers, due)
 }

@@ -32,7 +32,7 @@ import (
 
 const (
 	testShardCount = 4
-	settleTime     = 2 * wire.MaxEmptyPushDelay
+	settleTime     = 2 * wire.MinProgressInterval
 )
 
 // testShard holds the contents at every generation, and diffs them by brute force.
@@ -40,7 +40,10 @@ type testShard struct {
 	mutex        sync.Mutex
 	versions     []map[string]string
 	supersededMs []uint64
-	closedSlots  map[wire.SlotID]bool
+	// writtenKeys[i] leads from versions[i] to the next.
+	writtenKeys   []string
+	oldValueCount int
+	closedSlots   map[wire.SlotID]bool
 	// readDelay, readError and frozenAt, the last confirmation, are faults.
 	readDelay time.Duration
 	readError error
@@ -55,27 +58,40 @@ func (s *testShard) update(change func()) {
 	change()
 }
 
-func (s *testShard) ReadDiffPage(request history.DiffRequest) (page history.DiffPage, err error) {
+func (s *testShard) ReadLiveDiff(request history.LiveDiffRequest, diff *history.LiveDiff) (err error) {
 	var delay time.Duration
+	var from, to map[string]string
+	var keys []string
 	s.update(func() {
-		from, to := s.versions[request.From.Generation], s.versions[request.To.Generation]
-		delay, err, page.FromSupersededClockMs = s.readDelay, s.readError, s.supersededMs[request.From.Generation]
-		keys := slices.AppendSeq(slices.Collect(maps.Keys(from)), maps.Keys(to))
-		slices.Sort(keys)
-		for _, key := range slices.Compact(keys) {
-			if from[key] == to[key] || !keyspace.MatchesKey(request.Prefixes, []byte(key)) {
-				continue
-			}
-			change := wire.Change{Kind: wire.ChangeUpdate, Key: []byte(key), Value: []byte(to[key])}
-			if request.OldValues {
-				change.OldValue = []byte(from[key])
-			}
-			page.Changes = wire.AppendChange(page.Changes, change)
+		from, to, keys = s.versions[request.From.Generation], s.versions[request.To.Generation], slices.Clone(s.writtenKeys[request.From.Generation:request.To.Generation])
+		delay, err = s.readDelay, s.readError
+		if supersededMs := s.supersededMs[request.From.Generation]; supersededMs != 0 && supersededMs < request.MinSupersededMs {
+			err = history.ErrLongDiff
 		}
-		page.Done = len(page.Changes) <= request.MaxBytes
 	})
+	slices.Sort(keys)
+	diff.Changes = nil
+	for _, key := range slices.Compact(keys) {
+		if keyspace.MatchesKey(request.Prefixes, []byte(key)) {
+			diff.Changes = append(diff.Changes, history.LiveChange{Change: wire.Change{Key: []byte(key)}, ValueBytes: uint32(len(to[key])), OldValueBytes: uint32(len(from[key]))})
+		}
+	}
+	request.Select(diff.Changes)
+	for index := range diff.Changes {
+		change := &diff.Changes[index]
+		if before, after := from[string(change.Key)], to[string(change.Key)]; change.Detail != history.DetailNone && before != after {
+			change.Kind = wire.ChangeUpdate
+			if change.Detail >= history.DetailValue {
+				change.Value = []byte(after)
+			}
+			if change.Detail == history.DetailOldValue {
+				change.OldValue = []byte(before)
+				s.update(func() { s.oldValueCount++ })
+			}
+		}
+	}
 	time.Sleep(delay)
-	return page, err
+	return err
 }
 
 type testNode struct {
@@ -120,7 +136,7 @@ func runNode(t *testing.T, test func(*testing.T, *testNode)) {
 			n.shards[index].versions, n.shards[index].supersededMs = []map[string]string{{}}, []uint64{0}
 			n.slots.Publish(index, wire.Root{}, 0)
 		}
-		server := grpc.NewServer(rpc.NewServerOptions()...)
+		server := grpc.NewServer(append(rpc.NewServerOptions(), rpc.NewFramedServerOptions(nil, nil)...)...)
 		rootdiffv1.RegisterPushServer(server, n)
 		go func() { _ = server.Serve(n.listener) }()
 		t.Cleanup(func() {
@@ -144,18 +160,21 @@ func (n *testNode) publishValue(index uint32, key, value string, depth uint8) {
 		contents := maps.Clone(shard.versions[last])
 		contents[key], shard.supersededMs[last] = value, getClockMs()
 		shard.versions, shard.supersededMs = append(shard.versions, contents), append(shard.supersededMs, 0)
+		shard.writtenKeys = append(shard.writtenKeys, key)
 		n.slots.Publish(index, makeRoot(last+1), depth)
 	})
 }
 
-// testCopy applies the pushes of one subscription, and compares the result with the shard after each.
+// testCopy applies the pushes of one shard of a subscription, and compares the result with the shard after each.
 type testCopy struct {
 	request    *rootdiffv1.PushSubscription
+	address    wire.PushAddress
 	contents   map[string]string
 	generation uint64
 	depth      uint8
-	pushCount  int
-	isEnded    bool
+	// pushCount leaves out the first push, which only confirms the request.
+	pushCount, diffCount int
+	lastKind             wire.PushKind
 }
 
 type testConsumer struct {
@@ -163,10 +182,12 @@ type testConsumer struct {
 	node   *testNode
 	stream grpc.BidiStreamingClient[rootdiffv1.PushRequests, rootdiffv1.Pushes]
 
-	mutex        sync.Mutex
-	copies       []*testCopy
-	messageCount int
-	err          error
+	mutex sync.Mutex
+	// copies is indexed by start number - 1.
+	copies                  []*testCopy
+	messageCount, byteCount int
+	heartbeat               wire.PushHeartbeat
+	err                     error
 }
 
 func (n *testNode) openStream() *testConsumer {
@@ -185,26 +206,48 @@ func (n *testNode) startConsumer() *testConsumer {
 	return c
 }
 
-func (n *testNode) copyContents(request *rootdiffv1.PushSubscription, generation uint64) (contents map[string]string) {
-	shard := &n.shards[request.Shard]
-	shard.update(func() { contents = maps.Clone(shard.versions[generation]) })
+func (n *testNode) copyContents(target *testCopy) (contents map[string]string) {
+	shard := &n.shards[target.address.Shard]
+	shard.update(func() { contents = maps.Clone(shard.versions[target.generation]) })
 	maps.DeleteFunc(contents, func(key, value string) bool {
-		return value == "" || !keyspace.MatchesKey(request.Prefixes, []byte(key))
+		return value == "" || !keyspace.MatchesKey(target.request.Prefixes, []byte(key))
 	})
 	return contents
 }
 
-func (c *testConsumer) subscribe(shard uint32, generation int, oldValues bool, prefixes ...string) *testCopy {
-	request := &rootdiffv1.PushSubscription{Shard: shard, From: makeRoot(generation).ToProto(), OldValues: oldValues,
+func (c *testConsumer) sendRequests(requests *rootdiffv1.PushRequests) {
+	require.NoError(c.node.t, c.stream.Send(requests))
+	synctest.Wait()
+}
+
+func (c *testConsumer) openSubscription(oldValues bool, progressInterval time.Duration, prefixes ...string) *rootdiffv1.PushSubscription {
+	request := &rootdiffv1.PushSubscription{Id: rand.Uint64(), OldValues: oldValues, ProgressIntervalMs: uint32(progressInterval.Milliseconds()),
 		SlotNameHash: c.slot.NameHash, SlotNumber: c.slot.Number}
 	for _, prefix := range prefixes {
 		request.Prefixes = append(request.Prefixes, []byte(prefix))
 	}
-	added := &testCopy{request: request, generation: uint64(generation), contents: c.node.copyContents(request, uint64(generation))}
+	c.sendRequests(&rootdiffv1.PushRequests{Subscriptions: []*rootdiffv1.PushSubscription{request}})
+	return request
+}
+
+func (c *testConsumer) addShard(request *rootdiffv1.PushSubscription, shard uint32, generation, minGeneration int) *testCopy {
+	added := &testCopy{request: request, generation: uint64(generation), pushCount: -1}
 	c.mutex.Lock()
-	request.Id, c.copies = uint64(len(c.copies)), append(c.copies, added)
+	c.copies = append(c.copies, added)
+	added.address = wire.PushAddress{SubscriptionID: request.Id, Shard: shard, StartNumber: uint32(len(c.copies))}
+	added.contents = c.node.copyContents(added)
 	c.mutex.Unlock()
-	require.NoError(c.node.t, c.stream.Send(&rootdiffv1.PushRequests{Subscriptions: []*rootdiffv1.PushSubscription{request}}))
+	start := wire.PushShardRequest{PushAddress: added.address, From: makeRoot(generation), MinGeneration: uint64(minGeneration)}
+	// The error is that of a stream that the node has ended.
+	_ = c.stream.Send(&rootdiffv1.PushRequests{ShardRequests: wire.AppendPushShardRequest(nil, &start)})
+	synctest.Wait()
+	return added
+}
+
+// subscribe opens a subscription of one shard, and lets the node's tick pass.
+func (c *testConsumer) subscribe(shard uint32, generation int, oldValues bool, prefixes ...string) *testCopy {
+	added := c.addShard(c.openSubscription(oldValues, 0, prefixes...), shard, generation, 0)
+	time.Sleep(time.Millisecond)
 	synctest.Wait()
 	return added
 }
@@ -213,11 +256,13 @@ func (c *testConsumer) receivePushes() {
 	for c.getError() == nil {
 		message, err := c.stream.Recv()
 		c.mutex.Lock()
-		for decoder := wire.NewDecoder(message.GetPushes()); err == nil && decoder.Len() > 0; {
-			push := decoder.ReadPush()
-			err = errors.Join(decoder.Err(), c.applyPush(c.copies[push.SubscriptionID], &push))
+		decoder := wire.NewDecoder(message.GetPushes())
+		for c.heartbeat = decoder.ReadPushHeartbeat(); err == nil && decoder.Len() > 0; {
+			var push wire.Push
+			decoder.ReadPush(&push)
+			err = errors.Join(decoder.Err(), c.applyPush(c.copies[push.StartNumber-1], &push))
 		}
-		c.err, c.messageCount = err, c.messageCount+1
+		c.err, c.messageCount, c.byteCount = err, c.messageCount+1, c.byteCount+len(message.GetPushes())
 		c.mutex.Unlock()
 	}
 }
@@ -229,12 +274,24 @@ func (c *testConsumer) getError() error {
 }
 
 func (c *testConsumer) applyPush(target *testCopy, push *wire.Push) error {
-	if target.isEnded || !push.IsEnd && push.FromGeneration != target.generation {
+	if target.lastKind.IsEnd() || push.PushAddress != target.address || !push.Kind.IsEnd() && push.FromGeneration != target.generation {
 		return fmt.Errorf("push %+v does not continue %+v", push, target)
 	}
-	if push.IsEnd {
-		target.isEnded = true
+	if target.lastKind = push.Kind; push.Kind.IsEnd() {
+		target.pushCount = max(target.pushCount, 0)
 		return nil
+	}
+	shard, isWritten := &c.node.shards[push.Shard], false
+	shard.update(func() {
+		isWritten = slices.ContainsFunc(shard.writtenKeys[push.FromGeneration:push.To.Generation], func(key string) bool {
+			return keyspace.MatchesKey(target.request.Prefixes, []byte(key))
+		})
+	})
+	if push.Kind == wire.PushProgress && isWritten {
+		return fmt.Errorf("progress %+v covers a write to the filter", push)
+	}
+	if push.Kind == wire.PushDiff {
+		target.diffCount++
 	}
 	var change wire.Change
 	for reader := wire.NewChangeReader(push.Changes); reader.Next(&change); push.ChangeCount-- {
@@ -249,7 +306,7 @@ func (c *testConsumer) applyPush(target *testCopy, push *wire.Push) error {
 	}
 	maps.DeleteFunc(target.contents, func(_, value string) bool { return value == "" })
 	target.generation, target.depth, target.pushCount = push.To.Generation, push.Depth, target.pushCount+1
-	if expected := c.node.copyContents(target.request, target.generation); push.ChangeCount != 0 || !maps.Equal(expected, target.contents) {
+	if expected := c.node.copyContents(target); push.ChangeCount != 0 || !maps.Equal(expected, target.contents) {
 		return fmt.Errorf("generation %d: expected %v, actual %v, %d changes missing", target.generation, expected, target.contents, push.ChangeCount)
 	}
 	return nil
@@ -275,6 +332,13 @@ func TestPushesEqualBruteForceDiffs(t *testing.T) {
 				return key
 			}
 			consumers, generations := []*testConsumer{n.startConsumer(), n.startConsumer(), n.startConsumer()}, [testShardCount]int{}
+			// A later copy of a subscription's shard replaces the earlier one.
+			type consumerSubscription struct {
+				consumer *testConsumer
+				request  *rootdiffv1.PushSubscription
+				copies   map[uint32]*testCopy
+			}
+			var subscriptions []consumerSubscription
 			for range 1000 {
 				shard := random.Uint32N(testShardCount)
 				if random.IntN(8) > 0 {
@@ -283,18 +347,33 @@ func TestPushesEqualBruteForceDiffs(t *testing.T) {
 					time.Sleep(time.Duration(random.IntN(3)) * time.Millisecond)
 					continue
 				}
-				var prefixes []string
-				for range random.IntN(3) {
-					prefixes = append(prefixes, drawKey(random.IntN(4)))
+				if len(subscriptions) == 0 || random.IntN(2) == 0 {
+					var prefixes []string
+					for range random.IntN(3) {
+						prefixes = append(prefixes, drawKey(random.IntN(4)))
+					}
+					c := consumers[random.IntN(3)]
+					subscriptions = append(subscriptions, consumerSubscription{c, c.openSubscription(random.IntN(2) == 0, 0, prefixes...), map[uint32]*testCopy{}})
 				}
-				consumers[random.IntN(3)].subscribe(shard, max(0, generations[shard]-random.IntN(4)), random.IntN(2) == 0, prefixes...)
+				index := random.IntN(len(subscriptions))
+				if s := subscriptions[index]; random.IntN(8) > 0 {
+					s.copies[shard] = s.consumer.addShard(s.request, shard, max(0, generations[shard]-random.IntN(4)), 0)
+				} else {
+					s.consumer.sendRequests(&rootdiffv1.PushRequests{CancelledIds: []uint64{s.request.Id}})
+					subscriptions = slices.Delete(subscriptions, index, index+1)
+				}
 			}
 			for _, c := range consumers {
 				c.waitAndVerify(settleTime)
-				for _, actual := range c.copies {
-					require.EqualValues(t, generations[actual.request.Shard], actual.generation, "seed %d", seed)
+			}
+			memberCount := 0
+			for _, s := range subscriptions {
+				for shard, actual := range s.copies {
+					require.EqualValues(t, generations[shard], actual.generation, "seed %d", seed)
+					memberCount++
 				}
 			}
+			require.Equal(t, memberCount, n.service.Stats().MemberCount)
 		})
 	}
 }
@@ -309,6 +388,12 @@ func TestBusyNodeReadsEachShardOnceAndSendsOneMessagePerTick(t *testing.T) {
 				consumers[index].subscribe(shard, 0, false, "shared", fmt.Sprint(index, "/"))
 			}
 		}
+		for _, c := range consumers {
+			c.waitAndVerify(0)
+			c.messageCount = 0
+			require.NoError(t, c.getError()) // The lock orders the write.
+		}
+		earlierReadCount := n.service.Stats().ReadCount
 		for step := range tickCount * 10 {
 			for shard := range uint32(testShardCount) {
 				n.publishValue(shard, "shared", fmt.Sprint(step), 0)
@@ -319,56 +404,131 @@ func TestBusyNodeReadsEachShardOnceAndSendsOneMessagePerTick(t *testing.T) {
 			c.waitAndVerify(admission.FrameCadence.Busy / consumerCount)
 			require.InDelta(t, tickCount, c.messageCount, 3)
 		}
-		require.LessOrEqual(t, n.service.Stats().ReadCount, uint64((tickCount+3)*testShardCount))
+		require.LessOrEqual(t, n.service.Stats().ReadCount-earlierReadCount, uint64((tickCount+3)*testShardCount))
 	})
 }
 
-func TestQuietNodeAddsNoDelayAndWithholdsOnlyEmptyPushes(t *testing.T) {
+func TestQuietNodeAddsNoDelayAndWithholdsOnlyProgress(t *testing.T) {
 	runNode(t, func(t *testing.T, n *testNode) {
 		c := n.startConsumer()
 		matching, other := c.subscribe(0, 0, false, "a"), c.subscribe(0, 0, false, "b")
-		for index, depth := range []uint8{1, 7, 3, 9} {
+		for index, depth := range []uint8{4, 7, 3, 9} {
 			n.publishValue(0, "a", fmt.Sprint(index), depth)
 			c.waitAndVerify(time.Millisecond)
-			require.Equal(t, []any{uint64(index + 1), depth, uint64(1)}, []any{matching.generation, matching.depth, other.generation})
+			require.Equal(t, []any{uint64(index + 1), depth, uint64(0)}, []any{matching.generation, matching.depth, other.generation})
 		}
-		c.waitAndVerify(wire.MaxEmptyPushDelay - 4*time.Millisecond)
-		require.Equal(t, []any{uint64(4), uint8(3), 2}, []any{other.generation, other.depth, other.pushCount})
+		c.waitAndVerify(wire.MinProgressInterval)
+		require.Equal(t, []any{uint64(4), uint8(3), 1, 0}, []any{other.generation, other.depth, other.pushCount, other.diffCount})
 	})
 }
 
-func TestUnusualCasesEndOnlyTheirSubscription(t *testing.T) {
-	for name, inject := range map[string]func(*testNode){
-		"read error": func(n *testNode) { n.shards[0].update(func() { n.shards[0].readError = history.ErrRootNotRetained }) },
-		"old confirmation": func(n *testNode) {
+func TestFilterWithoutWritesCostsOnlyHeartbeatsAndProgress(t *testing.T) {
+	const progressInterval, intervalCount = 5 * time.Second, 4
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		request := c.openSubscription(true, progressInterval, "unwritten/")
+		for shard := range uint32(testShardCount) {
+			c.addShard(request, shard, 0, 0)
+		}
+		for step, startedAt := 0, time.Now(); time.Since(startedAt) < intervalCount*progressInterval; step++ {
+			n.publishValue(uint32(step%testShardCount), "key", fmt.Sprint(step), 0)
+			c.waitAndVerify(20 * time.Millisecond)
+			require.LessOrEqual(t, time.Since(startedAt)-c.heartbeat.Clock, c.heartbeat.Interval+time.Millisecond)
+		}
+		for _, actual := range c.copies {
+			require.Equal(t, []int{intervalCount, 0, 0}, []int{actual.pushCount, actual.diffCount, n.shards[actual.address.Shard].oldValueCount})
+		}
+		require.Less(t, c.byteCount, 200*int((intervalCount*progressInterval).Seconds()))
+	})
+}
+
+func TestKeyThatChangesBackGetsAnEmptyDiff(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		for _, value := range []string{"1", "2", "1"} {
+			n.publishValue(0, "key", value, 0)
+		}
+		actual := n.startConsumer().subscribe(0, 1, false, "k")
+		require.Equal(t, []any{uint64(3), 1}, []any{actual.generation, actual.diffCount})
+	})
+}
+
+func TestJoinerWaitsForItsDoorbell(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		request := c.openSubscription(false, 0)
+		reached, late := c.addShard(request, 0, 0, 2), c.addShard(request, 1, 0, 2)
+		for _, value := range []string{"1", "2"} {
+			require.Zero(t, reached.diffCount)
+			n.publishValue(0, "key", value, 0)
+			c.waitAndVerify(maxJoinDelay / 4)
+		}
+		c.waitAndVerify(maxJoinDelay)
+		require.Equal(t, []any{uint64(2), 1, wire.PushUnavailable}, []any{reached.generation, reached.diffCount, late.lastKind})
+	})
+}
+
+func TestUnusualCasesEndOnlyTheirShard(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		inject       func(*testNode)
+		expectedKind wire.PushKind
+	}{
+		"read error": {func(n *testNode) { n.shards[0].update(func() { n.shards[0].readError = history.ErrRootNotRetained }) }, wire.PushUnavailable},
+		"old confirmation": {func(n *testNode) {
 			n.shards[0].update(func() { n.shards[0].frozenAt = time.Now().Add(-2 * time.Second) })
-		},
-		"long diff":      func(n *testNode) { n.publishValue(0, "large", strings.Repeat("v", wire.MaxPushBytes), 0) },
-		"very long diff": func(n *testNode) { n.publishValue(0, "large", strings.Repeat("v", maxDiffBytes), 0) },
+		}, wire.PushUnavailable},
+		"long diff":      {func(n *testNode) { n.publishValue(0, "large", strings.Repeat("v", wire.MaxPushBytes), 0) }, wire.PushRefused},
+		"very long diff": {func(n *testNode) { n.publishValue(0, "large", strings.Repeat("v", maxDiffBytes), 0) }, wire.PushRefused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runNode(t, func(t *testing.T, n *testNode) {
 				c := n.startConsumer()
-				affected, other := c.subscribe(0, 0, false), c.subscribe(1, 0, false)
-				inject(n)
+				request := c.openSubscription(false, 0)
+				affected, other := c.addShard(request, 0, 0, 0), c.addShard(request, 1, 0, 0)
+				c.waitAndVerify(time.Millisecond)
+				scenario.inject(n)
 				n.publishValue(0, "key", "1", 0)
 				n.publishValue(1, "key", "1", 0)
 				c.waitAndVerify(settleTime)
-				require.Equal(t, []any{true, 0, false, 1}, []any{affected.isEnded, affected.pushCount, other.isEnded, other.pushCount})
-				require.Equal(t, 1, n.service.Stats().SubscriptionCount)
+				require.Equal(t, []any{scenario.expectedKind, 0, wire.PushDiff, 1}, []any{affected.lastKind, affected.pushCount, other.lastKind, other.pushCount})
+				require.Equal(t, 1, n.service.Stats().MemberCount)
 			})
 		})
 	}
+}
+
+func TestLongDiffEndsOnlyTheFiltersThatMatchIt(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		affected, other := c.subscribe(0, 0, false, "l"), c.subscribe(0, 0, false, "k")
+		n.publishValue(0, "large", strings.Repeat("v", maxDiffBytes), 0)
+		n.publishValue(0, "key", "1", 0)
+		c.waitAndVerify(settleTime)
+		require.Equal(t, []any{wire.PushRefused, wire.PushDiff, uint64(2)}, []any{affected.lastKind, other.lastKind, other.generation})
+	})
+}
+
+func TestIdleShardWithoutConfirmationsAgesTheHeartbeatsAndEnds(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		affected, other := c.subscribe(0, 0, false), c.subscribe(1, 0, false)
+		c.waitAndVerify(2 * maxConfirmationAge)
+		require.Less(t, c.heartbeat.ConfirmationAge, sweepInterval)
+		n.shards[0].update(func() { n.shards[0].frozenAt = time.Now() })
+		c.waitAndVerify(maxConfirmationAge)
+		require.GreaterOrEqual(t, c.heartbeat.ConfirmationAge, maxConfirmationAge-wire.MinPushHeartbeatInterval)
+		c.waitAndVerify(sweepInterval)
+		require.Equal(t, []bool{true, false}, []bool{affected.lastKind.IsEnd(), other.lastKind.IsEnd()})
+	})
 }
 
 func TestOldRootIsRefused(t *testing.T) {
 	runNode(t, func(t *testing.T, n *testNode) {
 		c := n.startConsumer()
 		n.publishValue(0, "key", "1", 0)
-		time.Sleep((maxFromAgeMs + 1) * time.Millisecond)
+		time.Sleep(maxFromAge + time.Millisecond)
 		refused := c.subscribe(0, 0, false)
 		c.waitAndVerify(settleTime)
-		require.Equal(t, []any{true, 0}, []any{refused.isEnded, refused.pushCount})
+		require.Equal(t, []any{wire.PushRefused, 0}, []any{refused.lastKind, refused.pushCount})
 	})
 }
 
@@ -384,7 +544,7 @@ func TestStalledReadDelaysOtherShardsByOneTick(t *testing.T) {
 			require.EqualValues(t, index+1, other.generation)
 		}
 		c.waitAndVerify(10 * time.Second)
-		require.Equal(t, []any{true, 0}, []any{stalled.isEnded, stalled.pushCount}, "the confirmation has aged during the read")
+		require.Equal(t, []any{wire.PushUnavailable, 0}, []any{stalled.lastKind, stalled.pushCount}, "the confirmation has aged during the read")
 	})
 }
 
@@ -398,7 +558,7 @@ func TestStreamThatIsNotReadEndsAndDelaysNobody(t *testing.T) {
 			healthy.waitAndVerify(50 * time.Millisecond)
 			require.EqualValues(t, index+1, actual.generation)
 		}
-		require.Equal(t, 1, n.service.Stats().SubscriptionCount)
+		require.Equal(t, 1, n.service.Stats().MemberCount)
 		stalled.receivePushes()
 		require.Equal(t, apierror.SlowSubscriber, apierror.Convert(stalled.err).Code)
 	})
@@ -413,7 +573,7 @@ func TestFilterOutsideTheCredentialEndsTheStream(t *testing.T) {
 			refused := c.subscribe(0, 0, false, prefixes...)
 			time.Sleep(settleTime)
 			require.Equal(t, apierror.PermissionDenied, apierror.Convert(c.getError()).Code)
-			require.Zero(t, refused.pushCount)
+			require.Zero(t, refused.generation)
 		})
 	}
 }

@@ -29,7 +29,7 @@ func TestSubscriptionEndsWhenItsSlotCloses(t *testing.T) {
 		n.publishValue(0, "key", "2", 0)
 		held.waitAndVerify(settleTime)
 		other.waitAndVerify(settleTime)
-		require.True(t, heldCopy.isEnded)
+		require.Equal(t, wire.PushRefused, heldCopy.lastKind)
 		require.EqualValues(t, 1, heldCopy.generation)
 		require.EqualValues(t, 2, otherCopy.generation)
 	})

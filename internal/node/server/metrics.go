@@ -125,7 +125,7 @@ func (n *node) collectConsumers(output chan<- prometheus.Metric) {
 	emitCounter(output, "doorbell_frames", relay.FramesSent, "Doorbell frames sent.")
 	emitCounter(output, "slow_subscriber_disconnects", relay.SlowSubscriberDisconnects, "Subscribers disconnected for not reading.")
 	pushes := n.pushes.Stats()
-	emitGauge(output, "push_subscriptions", pushes.SubscriptionCount, "Pairs of a consumer and a shard whose diffs are sent without a request.")
+	emitGauge(output, "push_subscriptions", pushes.MemberCount, "Pairs of a consumer and a shard whose diffs are sent without a request.")
 	emitCounter(output, "pushes", pushes.PushCount, "Diffs sent without a request.")
 	emitCounter(output, "push_reads", pushes.ReadCount, "Diffs read for them.")
 	emitCounter(output, "push_messages", pushes.MessageCount, "Messages that carried them.")

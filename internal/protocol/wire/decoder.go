@@ -90,11 +90,25 @@ func (d *Decoder) ReadPosition() Position { return Position{d.ReadUvarint(), d.R
 
 // ReadBytes reads what AppendBytes wrote.
 func (d *Decoder) ReadBytes() []byte {
-	// Most lengths take one byte.
-	if data := d.data; len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
-		end := 1 + int(data[0])
-		d.data = d.data[end:]
-		return data[1:end:end]
+	field, rest := splitShortBytes(d.data)
+	if field == nil {
+		return d.ReadFixed(d.ReadUvarint())
 	}
-	return d.ReadFixed(d.ReadUvarint())
+	d.data = rest
+	return field
+}
+
+// splitShortBytes reads what AppendBytes wrote if its length takes up to two bytes. Otherwise field is nil. It is inlined.
+func splitShortBytes(data []byte) (field, rest []byte) {
+	if len(data) < 2 {
+		return
+	}
+	start, end := 1, 1+int(data[0])
+	if end > 0x80 {
+		start, end = 2, end-0x7f+int(data[1])<<7
+	}
+	if end > min(len(data), 1<<14) {
+		return
+	}
+	return data[start:end:end], data[end:]
 }

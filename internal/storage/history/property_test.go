@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"testing"
@@ -166,6 +167,9 @@ func (h *harness) checkRandomReads() {
 		h.checkDiff(-1, toIndex, drawRequest(h.random))
 	} else {
 		h.checkDiff(fromIndex, toIndex, drawRequest(h.random))
+	}
+	if fromIndex == len(h.roots)-1 || h.roots[fromIndex+1].clockMs >= h.horizonMs {
+		h.checkLiveDiff(fromIndex, toIndex, drawRequest(rand.New(rand.NewPCG(uint64(fromIndex), uint64(toIndex)))).Prefixes)
 	}
 
 	latestIndex := toIndex

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// A pushed shard that advances without a write to the follower's keys gets no batch. Its stored cursor then ages, so all such
+// shards get an empty batch after a refresh interval. The functions require follower.mutex.
+
+const (
+	minRefreshInterval = time.Minute
+	// Each shard extends the refresh interval by refreshCost, which keeps the empty batches of an HTTP stream below 2 KB/s.
+	refreshCost = 250 * time.Millisecond
+)
+
+// cursorRefresh is the part of a follower that schedules the empty batches.
+type cursorRefresh struct {
+	// refreshTimer runs for refreshInterval, which is 0 while no batch is withheld.
+	refreshTimer    *time.Timer
+	refreshInterval time.Duration
+}
+
+// getMaxCursorDelay bounds the progress interval and the refresh interval. Together they fit in the part of the retention margin
+// that a delivered root does not need, so a stored cursor still lasts for the retention period after the follower has stopped.
+// A group's lag is that of its cursors, so they follow the shards closely.
+func (f *follower) getMaxCursorDelay() time.Duration {
+	if f.member != nil {
+		return 0
+	}
+	return (f.cluster.routing.Load().retentionMargin - wire.GetRetentionMargin(0)) / 2
+}
+
+// skipProgress reports whether it has advanced shard by a wire.PushProgress without a batch.
+func (f *follower) skipProgress(shard *followedShard, push *wire.Push, now time.Duration) bool {
+	depth := push.Depth
+	if shard.hasWithheldBatch {
+		depth = min(depth, shard.callDepth)
+	}
+	if !f.withholdBatch(shard) {
+		return false
+	}
+	shard.reader.from, shard.callDepth = push.To, depth
+	shard.recordStoredDiff(push.To.Position, now)
+	return true
+}
+
+// withholdBatch reports whether the empty batch of shard may wait for the refresh, and if so schedules that.
+func (f *follower) withholdBatch(shard *followedShard) bool {
+	interval := min(max(time.Duration(len(f.shards))*refreshCost, minRefreshInterval), f.getMaxCursorDelay())
+	if interval < f.refreshInterval { // The retention period has been lowered.
+		f.scheduleRefresh(interval)
+	}
+	if interval < wire.MinProgressInterval {
+		return false
+	}
+	if shard.hasWithheldBatch = true; f.refreshInterval == 0 {
+		f.scheduleRefresh(interval)
+	}
+	return true
+}
+
+func (f *follower) scheduleRefresh(interval time.Duration) {
+	f.stopRefresh()
+	f.refreshInterval, f.refreshTimer = interval, time.AfterFunc(interval, f.refreshCursors)
+}
+
+func (f *follower) stopRefresh() {
+	if f.refreshTimer != nil {
+		f.refreshTimer.Stop()
+	}
+}
+
+// refreshCursors takes the mutex. It leaves a shard that is behind to the next refresh, since the diff that it waits for may be withheld too.
+func (f *follower) refreshCursors() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.refreshInterval = 0
+	for index := 0; index < len(f.shards) && f.ctx.Err() == nil; index++ {
+		shard := &f.shards[index]
+		if !shard.hasWithheldBatch {
+			continue
+		}
+		if len(shard.queuedPushes) > 0 {
+			shard.queuedPushes[0].Kind = wire.PushDiff
+		} else if shard.call != nil || shard.isFailed || shard.hasUnreadChanges() {
+			f.withholdBatch(shard)
+		} else {
+			from := &shard.reader.from
+			f.queuePush(shard, &wire.Push{Kind: wire.PushDiff, Depth: shard.callDepth, FromGeneration: from.Generation, To: *from}, getMonotonicTime())
+			f.enqueueShard(shard)
+		}
+	}
+	wait.Notify(f.subscription.wake)
+}

@@ -1,0 +1,232 @@
+package push
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+const (
+	// sweepInterval is the period of the work that no publication causes: confirmations, progress and heartbeats.
+	sweepInterval = wire.MinPushHeartbeatInterval / 3
+	// Each subscriber extends the heartbeat interval by heartbeatCost, up to a limit that leaves time for a confirmation.
+	heartbeatCost        = 100 * time.Microsecond
+	maxHeartbeatInterval = 3 * wire.MinPushHeartbeatInterval
+	// The readers of a tick double after each readerGrowthInterval in which a feed still waits for one.
+	readerGrowthInterval = 5 * time.Millisecond
+	// maxReadWait is how long the messages of a tick wait for its reads. A later read is sent with the next tick.
+	maxReadWait = 50 * time.Millisecond
+	// messagesPerSender divides the messages of a tick, each of which is a system call, among goroutines.
+	messagesPerSender = 1024
+)
+
+// fanOutLoop is the state of the goroutine that runs the ticks of a Service.
+type fanOutLoop struct {
+	*Service
+	timer   *time.Timer
+	sweptAt time.Time
+	// sending alternates with Service.dueSubscribers.
+	sending []*subscriber
+}
+
+// run follows each tick with a pause in proportion to its pushes, since each can cost a message here or in a gateway.
+// A quiet node thus adds no delay.
+func (l *fanOutLoop) run() {
+	l.timer = time.NewTimer(0)
+	defer l.timer.Stop()
+	for {
+		select {
+		case <-l.wake:
+		case <-l.timer.C:
+		case <-l.ctx.Done():
+			return
+		}
+		startedAt, earlierCount := time.Now(), l.counters.pushCount.Load()
+		l.readFeeds(l.selectFeeds())
+		hasSubscriptions := l.finishTick()
+		l.sendMessages()
+		pushCount := int(l.counters.pushCount.Load() - earlierCount)
+		if pause := l.config.Admission.GetInterval(startedAt, admission.FrameCadence, pushCount) - time.Since(startedAt); pause > 0 {
+			l.waitForTimer(pause, nil)
+		}
+		if l.timer.Stop(); hasSubscriptions {
+			l.timer.Reset(sweepInterval - time.Since(l.sweptAt))
+		}
+	}
+}
+
+// waitForTimer reports whether timeout has passed before done, which may be nil, or the Service was closed.
+func (l *fanOutLoop) waitForTimer(timeout time.Duration, done <-chan struct{}) bool {
+	l.timer.Reset(timeout)
+	select {
+	case <-l.timer.C:
+		return true
+	case <-done:
+	case <-l.ctx.Done():
+	}
+	return false
+}
+
+// tickReads are the feeds that one tick reads.
+type tickReads struct {
+	feeds                     []*feed
+	index                     *prefixIndex
+	takenCount, finishedCount atomic.Int64
+	done                      chan struct{}
+	// isLate is set once the tick no longer waits for done.
+	isLate atomic.Bool
+}
+
+// selectFeeds returns nil if no feed needs a read.
+func (l *fanOutLoop) selectFeeds() (reads *tickReads) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.unindexed) > 0 || l.hasClosedPrefixes {
+		l.index, l.unindexed, l.hasClosedPrefixes = l.index.rebuild(l.unindexed), nil, false
+	}
+	for _, f := range l.activeFeeds {
+		f.mutex.Lock()
+		if !f.isReading && f.needsRead(l.config.Slots.GetLatest(f.shard)) {
+			if reads == nil {
+				reads = &tickReads{index: l.index, done: make(chan struct{})}
+			}
+			f.isReading, reads.feeds = true, append(reads.feeds, f)
+		}
+		f.mutex.Unlock()
+	}
+	return reads
+}
+
+// readFeeds returns once the reads have ended, or after maxReadWait if each has begun.
+func (l *fanOutLoop) readFeeds(reads *tickReads) {
+	if reads == nil {
+		return
+	}
+	for startedAt, readerCount := time.Now(), 0; ; {
+		waitingCount := max(len(reads.feeds)-int(reads.takenCount.Load()), 0)
+		for range min(max(readerCount, 1), waitingCount) {
+			l.goroutines.Go(func() { l.runReader(reads) })
+			readerCount++
+		}
+		timeout := readerGrowthInterval
+		if waitingCount == 0 {
+			timeout = maxReadWait - time.Since(startedAt)
+		}
+		if !l.waitForTimer(timeout, reads.done) {
+			return
+		}
+		if waitingCount == 0 {
+			reads.isLate.Store(true)
+			return
+		}
+	}
+}
+
+func (s *Service) runReader(reads *tickReads) {
+	r := feedReaderPool.Get().(*feedReader)
+	r.service, r.index = s, reads.index
+	for index := reads.takenCount.Add(1); index <= int64(len(reads.feeds)); index = reads.takenCount.Add(1) {
+		r.readFeed(reads.feeds[index-1])
+		if reads.finishedCount.Add(1) == int64(len(reads.feeds)) {
+			close(reads.done)
+		}
+		if reads.isLate.Load() {
+			wait.Notify(s.wake)
+		}
+	}
+	r.service, r.index, r.feed, r.replica = nil, nil, nil, Replica{}
+	feedReaderPool.Put(r)
+}
+
+// finishTick sweeps if that is due, and sets the status of the tick's messages. It reports whether there are subscriptions.
+func (l *fanOutLoop) finishTick() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := time.Now()
+	status := &nodeStatus{now, min(max(time.Duration(len(l.subscribers))*heartbeatCost, wire.MinPushHeartbeatInterval), maxHeartbeatInterval)}
+	isSweepDue := now.Sub(l.sweptAt) >= sweepInterval
+	l.activeFeeds = slices.DeleteFunc(l.activeFeeds, func(f *feed) bool {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if isSweepDue {
+			l.renewConfirmation(f)
+			f.endLateSubscriptions(now)
+		}
+		if f.hasMembers() && f.confirmedAt.Before(status.confirmedAt) {
+			status.confirmedAt = f.confirmedAt
+		}
+		if f.isActive = f.hasMembers() || len(f.joiners) > 0 || f.isReading; !f.isActive {
+			f.slots = nil // It keeps a removed replica in memory.
+			l.config.Slots.SetListening(f.shard, l.wake, false)
+		}
+		return !f.isActive
+	})
+	if isSweepDue {
+		l.sweptAt = now
+		l.sweepSubscribers(now, now.Add(sweepInterval-status.heartbeatInterval))
+	}
+	l.status.Store(status)
+	return l.subscriptionCount > 0
+}
+
+// renewConfirmation applies to a shard that has not advanced. It requires the feed's mutex.
+func (l *fanOutLoop) renewConfirmation(f *feed) {
+	if !f.hasMembers() || f.isReading {
+		return
+	}
+	if replica, err := l.config.GetReplica(f.shard); err != nil {
+		f.endMembers(wire.PushUnavailable)
+	} else if l.config.Slots.GetLatest(f.shard) == f.publication {
+		f.confirmedAt = replica.ConfirmedAt
+	}
+}
+
+func (l *fanOutLoop) sweepSubscribers(now, heartbeatCutoff time.Time) {
+	for _, swept := range l.subscribers {
+		for _, s := range swept.subscriptions {
+			if len(s.prefixes) > 0 && !now.Before(s.progressDueAt) {
+				s.progressDueAt = now.Add(s.progressInterval - sweepInterval)
+				s.sendProgress()
+			}
+		}
+		if len(swept.subscriptions) > 0 {
+			swept.scheduleHeartbeat(now, heartbeatCutoff)
+		}
+	}
+}
+
+// sendProgress tells s the root of each feed that has advanced without a push to it.
+func (s *subscription) sendProgress() {
+	for _, f := range s.feeds {
+		f.mutex.Lock()
+		if previous, isMember := f.filteredMembers[s]; isMember && previous.sentGeneration != f.publication.Root.Generation {
+			f.sendPush(s, previous, nil)
+		}
+		f.mutex.Unlock()
+	}
+}
+
+func (l *fanOutLoop) sendMessages() {
+	l.dueMutex.Lock()
+	l.sending, l.dueSubscribers = l.dueSubscribers, l.sending[:0]
+	l.dueMutex.Unlock()
+	sendAll := func(subscribers []*subscriber) {
+		for _, due := range subscribers {
+			due.sendMessage()
+		}
+	}
+	var senders sync.WaitGroup
+	remaining := l.sending
+	for ; len(remaining) > messagesPerSender; remaining = remaining[messagesPerSender:] {
+		part := remaining[:messagesPerSender]
+		senders.Go(func() { sendAll(part) })
+	}
+	sendAll(remaining)
+	senders.Wait()
+	clear(l.sending)
+}

@@ -1,0 +1,207 @@
+package push
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"math/big"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
+)
+
+const (
+	// maxSubscriptionBytes bounds the subscriptions of a stream. Each counts with its prefixes, and with the following sizes.
+	maxSubscriptionBytes      = 64 << 20
+	subscriptionOverheadBytes = 256
+	prefixOverheadBytes       = 112
+	memberBytes               = 64
+	// reservationStepBytes makes a stream reserve the memory for several members at once.
+	reservationStepBytes = 16 * memberBytes
+)
+
+var errClosed = apierror.New(apierror.Unavailable, "the node is stopping")
+
+// subscription is a filter of a subscriber.
+type subscription struct {
+	// id is the consumer's, and number is unique on the node.
+	id, number uint64
+	subscriber *subscriber
+	prefixes   [][]byte // Normalized.
+	detail     history.Detail
+	slot       wire.SlotID
+	// indexVersion is the first version of the index that has prefixes.
+	indexVersion     uint64
+	progressInterval time.Duration
+
+	// Service.mutex guards the remaining fields. feeds has every feed that the subscription has joined, and shards their shards.
+	feeds         []*feed
+	shards        big.Int
+	sizeBytes     int
+	progressDueAt time.Time
+	isClosed      bool
+}
+
+// ServeStream serves one PushChanges stream with the principal of its context. The caller must end the stream when it returns.
+func (s *Service) ServeStream(stream grpc.ServerStream, shardCount uint32) error {
+	ctx, disconnect := wait.BindContext(stream.Context(), s.ctx, func() error { return errClosed })
+	defer disconnect(nil)
+	added := &subscriber{service: s, disconnect: disconnect, openedAt: time.Now(), subscriptions: map[uint64]*subscription{}}
+	added.sender = rpc.NewSender(stream, added.sendMessage)
+	added.account = s.config.Budget.OpenAccount(ctx, func() int { return int(added.queueBytes.Load()) })
+	defer added.account.Close()
+	s.addSubscriber(added)
+	defer s.removeSubscriber(added)
+	principal := auth.GetPrincipal(ctx)
+	go func() {
+		disconnect(rpc.ReceiveEach(stream, func(message []byte) error {
+			var requests rootdiffv1.PushRequests
+			if err := rpc.DecodeRequest(message, &requests); err != nil {
+				return err
+			}
+			for _, request := range requests.Subscriptions {
+				if err := cmp.Or(wire.ValidatePrefixes(request.Prefixes), principal.CheckFilter(auth.Read, request.Prefixes)); err != nil {
+					return err
+				}
+			}
+			return s.applyRequests(added, &requests, shardCount)
+		}))
+	}()
+	<-ctx.Done()
+	return context.Cause(ctx)
+}
+
+func (s *Service) addSubscriber(added *subscriber) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	added.index, s.subscribers = len(s.subscribers), append(s.subscribers, added)
+}
+
+func (s *Service) removeSubscriber(removed *subscriber) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, closed := range removed.subscriptions {
+		s.closeSubscription(closed)
+	}
+	removed.subscriptions = nil
+	lastIndex := len(s.subscribers) - 1
+	last := s.subscribers[lastIndex]
+	s.subscribers[removed.index], last.index = last, removed.index
+	s.subscribers = slices.Delete(s.subscribers, lastIndex, lastIndex+1)
+	wait.Notify(s.wake)
+}
+
+func (s *Service) applyRequests(owner *subscriber, requests *rootdiffv1.PushRequests, shardCount uint32) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if owner.subscriptions == nil {
+		return errClosed
+	}
+	defer wait.Notify(s.wake)
+	now := time.Now()
+	for _, request := range requests.Subscriptions {
+		if owner.subscriptions[request.Id] != nil {
+			return apierror.New(apierror.InvalidArgument, "subscription ID %d is in use", request.Id)
+		}
+		s.openSubscription(owner, request, now)
+	}
+	for decoder := wire.NewDecoder(requests.ShardRequests); decoder.Len() > 0; {
+		request := decoder.ReadPushShardRequest()
+		if err := cmp.Or(decoder.Err(), wire.ValidateShard(request.Shard, shardCount)); err != nil {
+			return err
+		}
+		s.applyShardRequest(owner, &request, now)
+	}
+	for _, id := range requests.CancelledIds {
+		if cancelled := owner.subscriptions[id]; cancelled != nil {
+			s.closeSubscription(cancelled)
+		}
+	}
+	return nil
+}
+
+// reserveBytes reports whether the stream and the node have byteCount more bytes for s. It requires Service.mutex, as do
+// the remaining functions.
+func (s *subscription) reserveBytes(byteCount int) bool {
+	owner := s.subscriber
+	totalBytes := owner.subscriptionBytes + byteCount
+	if totalBytes > owner.reservedBytes {
+		addedBytes := max(totalBytes-owner.reservedBytes, reservationStepBytes)
+		if totalBytes > maxSubscriptionBytes || owner.account.ReserveResident(addedBytes) != nil {
+			return false
+		}
+		owner.reservedBytes += addedBytes
+	}
+	owner.subscriptionBytes, s.sizeBytes = totalBytes, s.sizeBytes+byteCount
+	return true
+}
+
+// openSubscription does nothing without the memory. The subscription's shards are then refused.
+func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSubscription, now time.Time) {
+	s.lastSubscriptionNumber++
+	added := &subscription{id: request.Id, number: s.lastSubscriptionNumber, subscriber: owner, prefixes: keyspace.NormalizePrefixes(request.Prefixes),
+		detail: history.DetailValue, slot: wire.SlotID{NameHash: request.SlotNameHash, Number: request.SlotNumber},
+		progressInterval: min(max(time.Duration(request.ProgressIntervalMs)*time.Millisecond, wire.MinProgressInterval), wire.MaxProgressInterval)}
+	added.progressDueAt = now.Add(wait.AddJitter(added.progressInterval))
+	if request.KeysOnly {
+		added.detail = history.DetailKey
+	} else if request.OldValues {
+		added.detail = history.DetailOldValue
+	}
+	if !added.reserveBytes(subscriptionOverheadBytes + len(added.prefixes)*prefixOverheadBytes + keyspace.SumPrefixBytes(added.prefixes)) {
+		return
+	}
+	for index, prefix := range added.prefixes {
+		added.prefixes[index] = bytes.Clone(prefix) // It aliases the message.
+	}
+	if len(added.prefixes) > 0 {
+		added.indexVersion, s.unindexed = s.index.version+1, append(s.unindexed, added)
+	}
+	owner.subscriptions[added.id] = added
+	s.subscriptionCount++
+}
+
+func (s *Service) applyShardRequest(owner *subscriber, request *wire.PushShardRequest, now time.Time) {
+	target, isStart := owner.subscriptions[request.SubscriptionID], request.StartNumber != 0
+	if target == nil || target.shards.Bit(int(request.Shard)) == 0 && (!isStart || !target.reserveBytes(memberBytes)) {
+		if isStart {
+			owner.queueEnd(request.PushAddress, wire.PushRefused)
+		}
+		return
+	}
+	f := s.getFeed(request.Shard)
+	if target.shards.Bit(int(request.Shard)) == 0 {
+		target.shards.SetBit(&target.shards, int(request.Shard), 1)
+		target.feeds = append(target.feeds, f)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.removeSubscription(target)
+	if isStart {
+		f.joiners[target] = &joiner{*request, target, now.Add(maxJoinDelay)}
+		s.activateFeed(f)
+	}
+}
+
+func (s *Service) closeSubscription(closed *subscription) {
+	for _, f := range closed.feeds {
+		f.mutex.Lock()
+		f.removeSubscription(closed)
+		f.mutex.Unlock()
+	}
+	closed.isClosed, closed.feeds = true, nil
+	delete(closed.subscriber.subscriptions, closed.id)
+	closed.subscriber.subscriptionBytes -= closed.sizeBytes
+	s.subscriptionCount--
+	s.hasClosedPrefixes = s.hasClosedPrefixes || len(closed.prefixes) > 0
+}
