@@ -87,7 +87,8 @@ func (m *groupMember) verifyNewestRoots(ctx context.Context) error {
 	return m.verifyRoots(ctx, roots)
 }
 
-// verifyRoots fails only if a shard has lost its element of roots. It waits for an unavailable shard until ctx ends.
+// verifyRoots fails only if a shard has lost its element of roots without a recovery, after which the shard itself refuses
+// the stored cursors. It waits for an unavailable shard until ctx ends.
 func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]deliveredRoot) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -98,11 +99,17 @@ func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]delivere
 	for shard, call := range calls {
 		answer, err := waitForRoot(ctx, call)
 		current, root := wire.Root{Position: answer.Position, Hash: answer.Root}, roots[shard]
-		if err == nil && current != root.Root && (!current.Covers(root.Root) || m.isRefusedBeforeExpiry(ctx, shard, root)) {
+		if err == nil && current != root.Root && (!current.Covers(root.Root) || m.isRefusedBeforeExpiry(ctx, shard, root)) && !m.wasRecovered(ctx, shard, root) {
 			return m.newRollbackError(shard, current, root.Root)
 		}
 	}
 	return nil
+}
+
+// wasRecovered reports whether "cluster recover" has restarted shard since root.
+func (m *groupMember) wasRecovered(ctx context.Context, shard uint32, root deliveredRoot) bool {
+	topology, _ := m.cluster.client.GetTopology(ctx) // Without it, the loss counts as a rollback.
+	return topology.GetRecoveryGenerations()[shard] > root.Generation
 }
 
 // isRefusedBeforeExpiry finds a lost root whose position the shard has passed again. The shard gives the same refusal for

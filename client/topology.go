@@ -268,7 +268,7 @@ func listNodeAddresses(topology *rootdiffv1.Topology) (addresses []string) {
 	for _, node := range topology.Nodes {
 		addresses = append(addresses, node.GrpcAddress)
 	}
-	return addresses
+	return append(addresses, topology.LostAddresses...)
 }
 
 // measureSchedulingDelay returns how long a goroutine of this process now waits for a processor.

@@ -166,7 +166,8 @@ type DiffOptions struct {
 	KeysOnly  bool
 	OldValues bool
 	// RevertedKeys also returns the keys that changed and changed back: as an update, or as a delete if the key is absent.
-	// From a held root it may omit a key that differed only at roots that have expired.
+	// From a held root it may omit a key that differed only at roots that have expired. From a root before a recovery from a lost
+	// quorum, the diff fails with ErrResnapshotRequired.
 	RevertedKeys bool
 	// ReuseBytes makes a page's Changes, keys and values valid only until the handler returns, so that a long diff
 	// allocates almost nothing. It is off by default because a retained slice would be overwritten. Turn it

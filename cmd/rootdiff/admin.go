@@ -118,7 +118,11 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	case protoreflect.BytesKind:
 		return string(value.Bytes())
 	case protoreflect.EnumKind:
-		return formatNodeState(rootdiffv1.NodeState(value.Enum()))
+		// The name of the zero value is the common prefix and UNSPECIFIED.
+		values := field.Enum().Values()
+		if named := values.ByNumber(value.Enum()); named != nil {
+			return strings.ToLower(strings.TrimPrefix(string(named.Name()), strings.TrimSuffix(string(values.Get(0).Name()), "UNSPECIFIED")))
+		}
 	}
 	return value.Interface()
 }

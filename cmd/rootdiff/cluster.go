@@ -16,7 +16,8 @@ import (
 func init() { addCommand(newClusterCommand) }
 
 func newClusterCommand(global *globalFlags) *cobra.Command {
-	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster and change its settings"}, newClusterInitCommand(global), newClusterSetCommand(global))
+	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster, change its settings, and recover a lost quorum"},
+		newClusterInitCommand(global), newClusterSetCommand(global), newClusterRecoverCommand(global))
 }
 
 // readMilliseconds returns a duration flag, or 0 if it is unset and has no default.

@@ -74,6 +74,7 @@ func TestPromisesHold(t *testing.T) {
 			cluster: Config{ShardCount: 3}, duration: 80 * time.Second, loadDivisor: 2,
 			faults: []string{"cluster_power_loss", "power_loss_after_kill", "power_loss_in_repair", "power_loss_in_move", "failed_sync"},
 		},
+		"lost_quorum": {duration: 50 * time.Second, faults: []string{"lost_quorum", "kill"}, loadDivisor: 8},
 		"zones": {
 			cluster:  Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, RepairGrace: 5 * time.Second},
 			duration: 80 * time.Second, faults: []string{"zone_loss_in_move"}, loadDivisor: 8,

@@ -177,6 +177,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_Remove_FullMethodName, &v1.RemoveRequest{NodeId: absentNodeID}, administrators},
 		{v1.Admin_SafeToStop_FullMethodName, &v1.SafeToStopRequest{NodeIds: []uint32{1}}, administrators},
 		{v1.Admin_ConfirmDisk_FullMethodName, &v1.ConfirmDiskRequest{NodeId: absentNodeID}, administrators},
+		{v1.Admin_Recover_FullMethodName, &v1.RecoverRequest{LostNodeIds: []uint32{absentNodeID}, IsDryRun: true}, administrators},
 		{v1.Admin_SetConfig_FullMethodName, &v1.SetConfigRequest{RepairGraceMs: 120_000}, administrators},
 		{v1.Admin_ListConsumers_FullMethodName, &v1.ListConsumersRequest{}, administrators},
 		{v1.Admin_RemoveConsumer_FullMethodName, &v1.RemoveConsumerRequest{Name: "absent"}, administrators},

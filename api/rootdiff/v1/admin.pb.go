@@ -76,6 +76,61 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{0}
 }
 
+type RecoveryAction int32
+
+const (
+	RecoveryAction_RECOVERY_ACTION_UNSPECIFIED RecoveryAction = 0
+	// The group continues from the replica on node_id.
+	RecoveryAction_RECOVERY_ACTION_RESTART RecoveryAction = 1
+	// The group continues without any data, on node_id.
+	RecoveryAction_RECOVERY_ACTION_EMPTY RecoveryAction = 2
+	// The group stays unavailable, for the reason in problem.
+	RecoveryAction_RECOVERY_ACTION_NONE RecoveryAction = 3
+)
+
+// Enum value maps for RecoveryAction.
+var (
+	RecoveryAction_name = map[int32]string{
+		0: "RECOVERY_ACTION_UNSPECIFIED",
+		1: "RECOVERY_ACTION_RESTART",
+		2: "RECOVERY_ACTION_EMPTY",
+		3: "RECOVERY_ACTION_NONE",
+	}
+	RecoveryAction_value = map[string]int32{
+		"RECOVERY_ACTION_UNSPECIFIED": 0,
+		"RECOVERY_ACTION_RESTART":     1,
+		"RECOVERY_ACTION_EMPTY":       2,
+		"RECOVERY_ACTION_NONE":        3,
+	}
+)
+
+func (x RecoveryAction) Enum() *RecoveryAction {
+	p := new(RecoveryAction)
+	*p = x
+	return p
+}
+
+func (x RecoveryAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecoveryAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_rootdiff_v1_admin_proto_enumTypes[1].Descriptor()
+}
+
+func (RecoveryAction) Type() protoreflect.EnumType {
+	return &file_api_rootdiff_v1_admin_proto_enumTypes[1]
+}
+
+func (x RecoveryAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecoveryAction.Descriptor instead.
+func (RecoveryAction) EnumDescriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
 type ClusterConfig struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount   uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -569,6 +624,234 @@ func (x *GroupStatus) GetDiskBytes() uint64 {
 	return 0
 }
 
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// None of them may answer, unless it has rejoined with an empty disk.
+	LostNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// Return the plan, and change nothing.
+	IsDryRun bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	// Restart a group without an undamaged replica from nothing.
+	EmptiesLostShards bool `protobuf:"varint,3,opt,name=empties_lost_shards,json=emptiesLostShards,proto3" json:"empties_lost_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecoverRequest) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetIsDryRun() bool {
+	if x != nil {
+		return x.IsDryRun
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetEmptiesLostShards() bool {
+	if x != nil {
+		return x.EmptiesLostShards
+	}
+	return false
+}
+
+// GroupRecovery describes a group that has no majority without the lost nodes.
+type GroupRecovery struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	IsMetadata bool                   `protobuf:"varint,2,opt,name=is_metadata,json=isMetadata,proto3" json:"is_metadata,omitempty"`
+	Action     RecoveryAction         `protobuf:"varint,3,opt,name=action,proto3,enum=rootdiff.v1.RecoveryAction" json:"action,omitempty"`
+	NodeId     uint32                 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The last log entry that survives. Every later one is lost.
+	LastEpoch      uint64 `protobuf:"varint,5,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	LastGeneration uint64 `protobuf:"varint,6,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
+	// No write that was acknowledged before this time is lost. 0 if the replica has not been current since its node started.
+	CurrentUnixMs int64  `protobuf:"varint,7,opt,name=current_unix_ms,json=currentUnixMs,proto3" json:"current_unix_ms,omitempty"`
+	Problem       string `protobuf:"bytes,8,opt,name=problem,proto3" json:"problem,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRecovery) Reset() {
+	*x = GroupRecovery{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecovery) ProtoMessage() {}
+
+func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
+func (*GroupRecovery) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GroupRecovery) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetIsMetadata() bool {
+	if x != nil {
+		return x.IsMetadata
+	}
+	return false
+}
+
+func (x *GroupRecovery) GetAction() RecoveryAction {
+	if x != nil {
+		return x.Action
+	}
+	return RecoveryAction_RECOVERY_ACTION_UNSPECIFIED
+}
+
+func (x *GroupRecovery) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetLastGeneration() uint64 {
+	if x != nil {
+		return x.LastGeneration
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetCurrentUnixMs() int64 {
+	if x != nil {
+		return x.CurrentUnixMs
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+type RecoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The declared nodes, without those that have rejoined with an empty disk.
+	LostNodeIds []uint32 `protobuf:"varint,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The other members that did not answer.
+	SilentNodeIds []uint32         `protobuf:"varint,2,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
+	Groups        []*GroupRecovery `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverResponse) Reset() {
+	*x = RecoverResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverResponse) ProtoMessage() {}
+
+func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
+func (*RecoverResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RecoverResponse) GetLostNodeIds() []uint32 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetSilentNodeIds() []uint32 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetGroups() []*GroupRecovery {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// List every shard, and not only those that are moving or have problems.
@@ -579,7 +862,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +874,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +887,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatusRequest) GetAllShards() bool {
@@ -643,7 +926,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +938,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +951,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StatusResponse) GetClusterId() string {
@@ -777,7 +1060,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +1072,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +1085,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 type ListNodesResponse struct {
@@ -814,7 +1097,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1109,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1122,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeStatus {
@@ -860,7 +1143,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1155,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1168,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -912,7 +1195,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1207,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1220,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DrainResponse) GetRemainingGroupCount() uint32 {
@@ -958,7 +1241,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1253,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1266,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RemoveRequest) GetNodeId() uint32 {
@@ -1010,7 +1293,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1305,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1318,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RemoveResponse) GetRemainingGroupCount() uint32 {
@@ -1061,7 +1344,7 @@ type SafeToStopRequest struct {
 
 func (x *SafeToStopRequest) Reset() {
 	*x = SafeToStopRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1356,7 @@ func (x *SafeToStopRequest) String() string {
 func (*SafeToStopRequest) ProtoMessage() {}
 
 func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1369,7 @@ func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*SafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SafeToStopRequest) GetNodeIds() []uint32 {
@@ -1106,7 +1389,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1118,7 +1401,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1131,7 +1414,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SafeToStopResponse) GetIsSafe() bool {
@@ -1159,7 +1442,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1454,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1467,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConfirmDiskRequest) GetNodeId() uint32 {
@@ -1209,7 +1492,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1504,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1517,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type SetConfigRequest struct {
@@ -1248,7 +1531,7 @@ type SetConfigRequest struct {
 
 func (x *SetConfigRequest) Reset() {
 	*x = SetConfigRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1543,7 @@ func (x *SetConfigRequest) String() string {
 func (*SetConfigRequest) ProtoMessage() {}
 
 func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1556,7 @@ func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfigRequest.ProtoReflect.Descriptor instead.
 func (*SetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetConfigRequest) GetRetentionMs() uint64 {
@@ -1298,7 +1581,7 @@ type ListConsumersRequest struct {
 
 func (x *ListConsumersRequest) Reset() {
 	*x = ListConsumersRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1593,7 @@ func (x *ListConsumersRequest) String() string {
 func (*ListConsumersRequest) ProtoMessage() {}
 
 func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1606,7 @@ func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*ListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type ConsumerStatus struct {
@@ -1358,7 +1641,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1653,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1666,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConsumerStatus) GetName() string {
@@ -1506,7 +1789,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1801,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1814,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SlotStatus) GetId() string {
@@ -1578,7 +1861,7 @@ type ListConsumersResponse struct {
 
 func (x *ListConsumersResponse) Reset() {
 	*x = ListConsumersResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1873,7 @@ func (x *ListConsumersResponse) String() string {
 func (*ListConsumersResponse) ProtoMessage() {}
 
 func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1886,7 @@ func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersResponse.ProtoReflect.Descriptor instead.
 func (*ListConsumersResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
@@ -1624,7 +1907,7 @@ type HoldConsumerRequest struct {
 
 func (x *HoldConsumerRequest) Reset() {
 	*x = HoldConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1919,7 @@ func (x *HoldConsumerRequest) String() string {
 func (*HoldConsumerRequest) ProtoMessage() {}
 
 func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1932,7 @@ func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerRequest.ProtoReflect.Descriptor instead.
 func (*HoldConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HoldConsumerRequest) GetName() string {
@@ -1675,7 +1958,7 @@ type HoldConsumerResponse struct {
 
 func (x *HoldConsumerResponse) Reset() {
 	*x = HoldConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1970,7 @@ func (x *HoldConsumerResponse) String() string {
 func (*HoldConsumerResponse) ProtoMessage() {}
 
 func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1983,7 @@ func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerResponse.ProtoReflect.Descriptor instead.
 func (*HoldConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HoldConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1719,7 +2002,7 @@ type ReleaseConsumerRequest struct {
 
 func (x *ReleaseConsumerRequest) Reset() {
 	*x = ReleaseConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2014,7 @@ func (x *ReleaseConsumerRequest) String() string {
 func (*ReleaseConsumerRequest) ProtoMessage() {}
 
 func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2027,7 @@ func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReleaseConsumerRequest) GetName() string {
@@ -1762,7 +2045,7 @@ type ReleaseConsumerResponse struct {
 
 func (x *ReleaseConsumerResponse) Reset() {
 	*x = ReleaseConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +2057,7 @@ func (x *ReleaseConsumerResponse) String() string {
 func (*ReleaseConsumerResponse) ProtoMessage() {}
 
 func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +2070,7 @@ func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 type SeekConsumerRequest struct {
@@ -1805,7 +2088,7 @@ type SeekConsumerRequest struct {
 
 func (x *SeekConsumerRequest) Reset() {
 	*x = SeekConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +2100,7 @@ func (x *SeekConsumerRequest) String() string {
 func (*SeekConsumerRequest) ProtoMessage() {}
 
 func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +2113,7 @@ func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerRequest.ProtoReflect.Descriptor instead.
 func (*SeekConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SeekConsumerRequest) GetName() string {
@@ -1870,7 +2153,7 @@ type SeekConsumerResponse struct {
 
 func (x *SeekConsumerResponse) Reset() {
 	*x = SeekConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2165,7 @@ func (x *SeekConsumerResponse) String() string {
 func (*SeekConsumerResponse) ProtoMessage() {}
 
 func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2178,7 @@ func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerResponse.ProtoReflect.Descriptor instead.
 func (*SeekConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SeekConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -1920,7 +2203,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2215,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2228,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -1985,7 +2268,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1997,7 +2280,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2010,7 +2293,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2036,7 +2319,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2331,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2344,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Token) GetName() string {
@@ -2111,7 +2394,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2406,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2419,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -2180,7 +2463,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2475,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2488,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2237,7 +2520,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2532,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2545,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type ListTokensResponse struct {
@@ -2274,7 +2557,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2569,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2582,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2318,7 +2601,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2613,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2626,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2370,7 +2653,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2665,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2678,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2436,7 +2719,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2731,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2744,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -2527,7 +2810,27 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\bproblems\x18\a \x03(\tR\bproblems\x12\x1b\n" +
 	"\tkey_count\x18\b \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\".\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"\x82\x01\n" +
+	"\x0eRecoverRequest\x12\"\n" +
+	"\rlost_node_ids\x18\x01 \x03(\rR\vlostNodeIds\x12\x1c\n" +
+	"\n" +
+	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\x12.\n" +
+	"\x13empties_lost_shards\x18\x03 \x01(\bR\x11emptiesLostShards\"\x9e\x02\n" +
+	"\rGroupRecovery\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vis_metadata\x18\x02 \x01(\bR\n" +
+	"isMetadata\x123\n" +
+	"\x06action\x18\x03 \x01(\x0e2\x1b.rootdiff.v1.RecoveryActionR\x06action\x12\x17\n" +
+	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x05 \x01(\x04R\tlastEpoch\x12'\n" +
+	"\x0flast_generation\x18\x06 \x01(\x04R\x0elastGeneration\x12&\n" +
+	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\x12\x18\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\"\x91\x01\n" +
+	"\x0fRecoverResponse\x12\"\n" +
+	"\rlost_node_ids\x18\x01 \x03(\rR\vlostNodeIds\x12&\n" +
+	"\x0fsilent_node_ids\x18\x02 \x03(\rR\rsilentNodeIds\x122\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1a.rootdiff.v1.GroupRecoveryR\x06groups\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"all_shards\x18\x01 \x01(\bR\tallShards\"\xe8\x04\n" +
@@ -2666,8 +2969,12 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x11NODE_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13NODE_STATE_REMOVING\x10\x03\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x042\xc7\n" +
-	"\n" +
+	"\x12NODE_STATE_REMOVED\x10\x04*\x83\x01\n" +
+	"\x0eRecoveryAction\x12\x1f\n" +
+	"\x1bRECOVERY_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17RECOVERY_ACTION_RESTART\x10\x01\x12\x19\n" +
+	"\x15RECOVERY_ACTION_EMPTY\x10\x02\x12\x18\n" +
+	"\x14RECOVERY_ACTION_NONE\x10\x032\x8d\v\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2676,7 +2983,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x06Remove\x12\x1a.rootdiff.v1.RemoveRequest\x1a\x1b.rootdiff.v1.RemoveResponse\x12M\n" +
 	"\n" +
 	"SafeToStop\x12\x1e.rootdiff.v1.SafeToStopRequest\x1a\x1f.rootdiff.v1.SafeToStopResponse\x12P\n" +
-	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12F\n" +
+	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12D\n" +
+	"\aRecover\x12\x1b.rootdiff.v1.RecoverRequest\x1a\x1c.rootdiff.v1.RecoverResponse\x12F\n" +
 	"\tSetConfig\x12\x1d.rootdiff.v1.SetConfigRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12V\n" +
 	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12Y\n" +
 	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12S\n" +
@@ -2701,106 +3009,114 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_admin_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
-	(*ClusterConfig)(nil),           // 1: rootdiff.v1.ClusterConfig
-	(*InitRequest)(nil),             // 2: rootdiff.v1.InitRequest
-	(*InitResponse)(nil),            // 3: rootdiff.v1.InitResponse
-	(*NodeStatus)(nil),              // 4: rootdiff.v1.NodeStatus
-	(*GroupStatus)(nil),             // 5: rootdiff.v1.GroupStatus
-	(*StatusRequest)(nil),           // 6: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),          // 7: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),        // 8: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 9: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),            // 10: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),           // 11: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),           // 12: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),          // 13: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),       // 14: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),      // 15: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),      // 16: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),     // 17: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),        // 18: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),    // 19: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),          // 20: rootdiff.v1.ConsumerStatus
-	(*SlotStatus)(nil),              // 21: rootdiff.v1.SlotStatus
-	(*ListConsumersResponse)(nil),   // 22: rootdiff.v1.ListConsumersResponse
-	(*HoldConsumerRequest)(nil),     // 23: rootdiff.v1.HoldConsumerRequest
-	(*HoldConsumerResponse)(nil),    // 24: rootdiff.v1.HoldConsumerResponse
-	(*ReleaseConsumerRequest)(nil),  // 25: rootdiff.v1.ReleaseConsumerRequest
-	(*ReleaseConsumerResponse)(nil), // 26: rootdiff.v1.ReleaseConsumerResponse
-	(*SeekConsumerRequest)(nil),     // 27: rootdiff.v1.SeekConsumerRequest
-	(*SeekConsumerResponse)(nil),    // 28: rootdiff.v1.SeekConsumerResponse
-	(*RemoveConsumerRequest)(nil),   // 29: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),  // 30: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                   // 31: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),      // 32: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 33: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 34: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 35: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 36: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 37: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),  // 38: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),          // 39: rootdiff.v1.BlockingMember
+	(RecoveryAction)(0),             // 1: rootdiff.v1.RecoveryAction
+	(*ClusterConfig)(nil),           // 2: rootdiff.v1.ClusterConfig
+	(*InitRequest)(nil),             // 3: rootdiff.v1.InitRequest
+	(*InitResponse)(nil),            // 4: rootdiff.v1.InitResponse
+	(*NodeStatus)(nil),              // 5: rootdiff.v1.NodeStatus
+	(*GroupStatus)(nil),             // 6: rootdiff.v1.GroupStatus
+	(*RecoverRequest)(nil),          // 7: rootdiff.v1.RecoverRequest
+	(*GroupRecovery)(nil),           // 8: rootdiff.v1.GroupRecovery
+	(*RecoverResponse)(nil),         // 9: rootdiff.v1.RecoverResponse
+	(*StatusRequest)(nil),           // 10: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),          // 11: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),        // 12: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 13: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),            // 14: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),           // 15: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),           // 16: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),          // 17: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),       // 18: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),      // 19: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),      // 20: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),     // 21: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),        // 22: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),    // 23: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),          // 24: rootdiff.v1.ConsumerStatus
+	(*SlotStatus)(nil),              // 25: rootdiff.v1.SlotStatus
+	(*ListConsumersResponse)(nil),   // 26: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),     // 27: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),    // 28: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),  // 29: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil), // 30: rootdiff.v1.ReleaseConsumerResponse
+	(*SeekConsumerRequest)(nil),     // 31: rootdiff.v1.SeekConsumerRequest
+	(*SeekConsumerResponse)(nil),    // 32: rootdiff.v1.SeekConsumerResponse
+	(*RemoveConsumerRequest)(nil),   // 33: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),  // 34: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                   // 35: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),      // 36: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),     // 37: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),       // 38: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),      // 39: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),      // 40: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),     // 41: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),  // 42: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),          // 43: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
-	1,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
-	1,  // 1: rootdiff.v1.InitResponse.config:type_name -> rootdiff.v1.ClusterConfig
+	2,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
+	2,  // 1: rootdiff.v1.InitResponse.config:type_name -> rootdiff.v1.ClusterConfig
 	0,  // 2: rootdiff.v1.NodeStatus.state:type_name -> rootdiff.v1.NodeState
-	1,  // 3: rootdiff.v1.StatusResponse.config:type_name -> rootdiff.v1.ClusterConfig
-	5,  // 4: rootdiff.v1.StatusResponse.metadata:type_name -> rootdiff.v1.GroupStatus
-	4,  // 5: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	5,  // 6: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
-	4,  // 7: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	39, // 8: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
-	21, // 9: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
-	20, // 10: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 11: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 12: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	20, // 13: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	31, // 14: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	31, // 15: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	2,  // 16: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	6,  // 17: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	8,  // 18: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	10, // 19: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	12, // 20: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	14, // 21: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	16, // 22: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	18, // 23: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	19, // 24: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	29, // 25: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	23, // 26: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	25, // 27: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	27, // 28: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
-	32, // 29: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	34, // 30: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	36, // 31: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	38, // 32: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	3,  // 33: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	7,  // 34: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	9,  // 35: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	11, // 36: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	13, // 37: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	15, // 38: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	17, // 39: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	1,  // 40: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	22, // 41: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	30, // 42: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	24, // 43: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	26, // 44: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	28, // 45: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
-	33, // 46: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	35, // 47: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	37, // 48: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	37, // 49: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	33, // [33:50] is the sub-list for method output_type
-	16, // [16:33] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	1,  // 3: rootdiff.v1.GroupRecovery.action:type_name -> rootdiff.v1.RecoveryAction
+	8,  // 4: rootdiff.v1.RecoverResponse.groups:type_name -> rootdiff.v1.GroupRecovery
+	2,  // 5: rootdiff.v1.StatusResponse.config:type_name -> rootdiff.v1.ClusterConfig
+	6,  // 6: rootdiff.v1.StatusResponse.metadata:type_name -> rootdiff.v1.GroupStatus
+	5,  // 7: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
+	6,  // 8: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
+	5,  // 9: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
+	43, // 10: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	25, // 11: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
+	24, // 12: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	24, // 13: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	24, // 14: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	24, // 15: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	35, // 16: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	35, // 17: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	3,  // 18: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	10, // 19: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	12, // 20: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	14, // 21: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	16, // 22: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	18, // 23: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	20, // 24: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	7,  // 25: rootdiff.v1.Admin.Recover:input_type -> rootdiff.v1.RecoverRequest
+	22, // 26: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	23, // 27: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	33, // 28: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	27, // 29: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	29, // 30: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	31, // 31: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
+	36, // 32: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	38, // 33: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	40, // 34: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	42, // 35: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	4,  // 36: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	11, // 37: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	13, // 38: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	15, // 39: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	17, // 40: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	19, // 41: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	21, // 42: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	9,  // 43: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
+	2,  // 44: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	26, // 45: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	34, // 46: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	28, // 47: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	30, // 48: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	32, // 49: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	37, // 50: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	39, // 51: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	41, // 52: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	41, // 53: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	36, // [36:54] is the sub-list for method output_type
+	18, // [18:36] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -2809,15 +3125,15 @@ func file_api_rootdiff_v1_admin_proto_init() {
 		return
 	}
 	file_api_rootdiff_v1_groups_proto_init()
-	file_api_rootdiff_v1_admin_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_rootdiff_v1_admin_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   38,
+			NumEnums:      2,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

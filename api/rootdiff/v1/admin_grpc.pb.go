@@ -26,6 +26,7 @@ const (
 	Admin_Remove_FullMethodName          = "/rootdiff.v1.Admin/Remove"
 	Admin_SafeToStop_FullMethodName      = "/rootdiff.v1.Admin/SafeToStop"
 	Admin_ConfirmDisk_FullMethodName     = "/rootdiff.v1.Admin/ConfirmDisk"
+	Admin_Recover_FullMethodName         = "/rootdiff.v1.Admin/Recover"
 	Admin_SetConfig_FullMethodName       = "/rootdiff.v1.Admin/SetConfig"
 	Admin_ListConsumers_FullMethodName   = "/rootdiff.v1.Admin/ListConsumers"
 	Admin_RemoveConsumer_FullMethodName  = "/rootdiff.v1.Admin/RemoveConsumer"
@@ -60,6 +61,9 @@ type AdminClient interface {
 	SafeToStop(ctx context.Context, in *SafeToStopRequest, opts ...grpc.CallOption) (*SafeToStopResponse, error)
 	// ConfirmDisk declares that a restarted node's disk was not rolled back. It needs no metadata group.
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
+	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
+	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 	SetConfig(ctx context.Context, in *SetConfigRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
 	ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
@@ -149,6 +153,16 @@ func (c *adminClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, o
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ConfirmDiskResponse)
 	err := c.cc.Invoke(ctx, Admin_ConfirmDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverResponse)
+	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -277,6 +291,9 @@ type AdminServer interface {
 	SafeToStop(context.Context, *SafeToStopRequest) (*SafeToStopResponse, error)
 	// ConfirmDisk declares that a restarted node's disk was not rolled back. It needs no metadata group.
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
+	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
+	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
+	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error)
 	ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
@@ -322,6 +339,9 @@ func (UnimplementedAdminServer) SafeToStop(context.Context, *SafeToStopRequest) 
 }
 func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
+}
+func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedAdminServer) SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetConfig not implemented")
@@ -496,6 +516,24 @@ func _Admin_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ConfirmDisk(ctx, req.(*ConfirmDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Recover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Recover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -714,6 +752,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _Admin_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "Recover",
+			Handler:    _Admin_Recover_Handler,
 		},
 		{
 			MethodName: "SetConfig",

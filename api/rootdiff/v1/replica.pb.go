@@ -85,8 +85,12 @@ type Topology struct {
 	VersionBase uint64 `protobuf:"varint,30,opt,name=version_base,json=versionBase,proto3" json:"version_base,omitempty"`
 	// The shard counts of the clusters from whose backups this one descends, sorted.
 	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The gRPC addresses of the nodes that "cluster recover" has removed. Lists of endpoints may still name them.
+	LostAddresses []string `protobuf:"bytes,40,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
+	// The generation at which "cluster recover" last restarted a shard, by shard.
+	RecoveryGenerations map[uint32]uint64 `protobuf:"bytes,41,rep,name=recovery_generations,json=recoveryGenerations,proto3" json:"recovery_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -192,6 +196,20 @@ func (x *Topology) GetVersionBase() uint64 {
 func (x *Topology) GetFormerShardCounts() []uint32 {
 	if x != nil {
 		return x.FormerShardCounts
+	}
+	return nil
+}
+
+func (x *Topology) GetLostAddresses() []string {
+	if x != nil {
+		return x.LostAddresses
+	}
+	return nil
+}
+
+func (x *Topology) GetRecoveryGenerations() map[uint32]uint64 {
+	if x != nil {
+		return x.RecoveryGenerations
 	}
 	return nil
 }
@@ -1774,7 +1792,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xaa\x03\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xfc\x04\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1788,7 +1806,12 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x0erelay_node_ids\x18\b \x03(\rR\frelayNodeIds\x12%\n" +
 	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
-	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\"p\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
+	"\x0elost_addresses\x18( \x03(\tR\rlostAddresses\x12a\n" +
+	"\x14recovery_generations\x18) \x03(\v2..rootdiff.v1.Topology.RecoveryGenerationsEntryR\x13recoveryGenerations\x1aF\n" +
+	"\x18RecoveryGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12!\n" +
@@ -1948,7 +1971,7 @@ func file_api_rootdiff_v1_replica_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_replica_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),     // 0: rootdiff.v1.GetTopologyRequest
 	(*Topology)(nil),               // 1: rootdiff.v1.Topology
@@ -1970,30 +1993,32 @@ var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*ReportConsumerResponse)(nil), // 17: rootdiff.v1.ReportConsumerResponse
 	(*ReopenSlotRequest)(nil),      // 18: rootdiff.v1.ReopenSlotRequest
 	(*ReopenSlotResponse)(nil),     // 19: rootdiff.v1.ReopenSlotResponse
+	nil,                            // 20: rootdiff.v1.Topology.RecoveryGenerationsEntry
 }
 var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.Topology.nodes:type_name -> rootdiff.v1.Node
 	3,  // 1: rootdiff.v1.Topology.shards:type_name -> rootdiff.v1.ShardPlacement
-	8,  // 2: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
-	10, // 3: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
-	12, // 4: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
-	9,  // 5: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
-	11, // 6: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
-	13, // 7: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
-	6,  // 8: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 9: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
-	6,  // 10: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 11: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
-	7,  // 12: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
-	7,  // 13: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
-	6,  // 14: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 15: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
-	7,  // 16: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 2: rootdiff.v1.Topology.recovery_generations:type_name -> rootdiff.v1.Topology.RecoveryGenerationsEntry
+	8,  // 3: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
+	10, // 4: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
+	12, // 5: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
+	9,  // 6: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
+	11, // 7: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
+	13, // 8: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
+	6,  // 9: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 10: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
+	6,  // 11: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 12: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
+	7,  // 13: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
+	7,  // 14: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
+	6,  // 15: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 16: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
+	7,  // 17: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_replica_proto_init() }
@@ -2007,7 +2032,7 @@ func file_api_rootdiff_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_replica_proto_rawDesc), len(file_api_rootdiff_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,8 @@ type Shard interface {
 	// GetAgeMs returns a lower bound of the real time since the shard clock, which stops during a slow commit, was at stampMs.
 	// isKnown is false if the bound may be far too low.
 	GetAgeMs(stampMs uint64) (ageMs uint64, isKnown bool)
+	// GetRecoveryGeneration returns the generation at which the shard last continued after a lost quorum, or 0.
+	GetRecoveryGeneration() uint64
 	// CheckSlot returns slot_closed unless slot may get the roots that were published before the call.
 	CheckSlot(slot wire.SlotID) error
 	GetRetention() wire.RetentionPolicy

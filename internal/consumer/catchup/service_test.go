@@ -46,6 +46,7 @@ type testShard struct {
 
 func (s *testShard) GetStore() *history.Store           { return s.store }
 func (s *testShard) GetRetention() wire.RetentionPolicy { return s.retention }
+func (s *testShard) GetRecoveryGeneration() uint64      { return 0 }
 func (s *testShard) GetAgeMs(uint64) (uint64, bool)     { return s.ageMs, s.ageMs > 0 }
 func (s *testShard) GetClockMs() uint64                 { return s.clockMs }
 func (s *testShard) ReportReadError(error)              { s.readErrorCount.Add(1) }

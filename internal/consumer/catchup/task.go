@@ -209,6 +209,11 @@ func (t *task) resolveBareRoots() error {
 	if diff.From != nil && diff.From.Compare(diff.To.Position) > 0 {
 		return t.newBackwardsError()
 	}
+	// Such a caller may have keys from any root after its cursor, and those of a lost root are in no diff.
+	if diff.IncludesRevertedKeys && diff.From != nil && diff.From.Generation < t.shard.GetRecoveryGeneration() {
+		return apierror.New(apierror.Resnapshot, "shard %d was recovered from a lost quorum after %s, so the copy may have lost writes that its stored cursor does not show",
+			t.query.shard, diff.From.Position)
+	}
 	return nil
 }
 

@@ -117,6 +117,9 @@ func (d *draft) setNodeState(id uint32, state rootdiffv1.NodeState) error {
 	if err != nil || record.State == state {
 		return err
 	}
+	if record.IsLost {
+		return apierror.New(apierror.ConditionFailed, "node %d was declared lost, and is removed as soon as other nodes have its replicas", id)
+	}
 	if remaining := countActiveNodes(d.ClusterState) - 1; record.State == nodeActive && remaining < int(d.Config.ReplicaCount) {
 		return apierror.New(apierror.ConditionFailed, "without node %d, %d active nodes would remain for %d replicas; add a node first",
 			id, remaining, d.Config.ReplicaCount)

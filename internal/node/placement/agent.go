@@ -66,6 +66,7 @@ type Agent struct {
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
 	confirmation  stateConfirmation
+	fence         fenceState
 
 	// ScrubFiles reports to the writers of the files through these.
 	membershipDamaged     chan struct{}
@@ -96,7 +97,9 @@ func NewAgent(config Config) (*Agent, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("read the node's identity: %w", err)
 	}
-	a.pool = rpc.NewPool(config.DialOptions...)
+	a.fence.setFence(nil)
+	a.config.DialOptions = append(a.config.DialOptions, a.NewFenceDialOptions()...)
+	a.pool = rpc.NewPool(a.config.DialOptions...)
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.view.Store(&stateView{superseded: make(chan struct{})})
 	a.lastSyncedAt.Store(new(time.Now()))
@@ -160,7 +163,7 @@ func (a *Agent) GetReplicaCount() uint32 { return a.getState().GetConfig().GetRe
 // ResolveAddress returns the gRPC address of a member.
 func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
 	record := getNode(a.getState(), nodeID)
-	if record == nil || record.State == nodeRemoved {
+	if record == nil || record.State == nodeRemoved || a.isLost(nodeID) {
 		return "", false
 	}
 	if nodeID == a.identity.Load().NodeID {

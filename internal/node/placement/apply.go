@@ -24,7 +24,7 @@ func (a *Agent) runApplyLoop() {
 		current := a.view.Load()
 		state := current.state
 		if state != saved && (isSaveDue || mustSave(saved, state, identity.NodeID)) {
-			if err := a.directory.writeMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: state}); err != nil {
+			if err := a.saveMembership(state); err != nil {
 				a.config.Logger.Error("cannot save the local copy of the metadata", "error", err)
 			} else {
 				saved = state

@@ -115,6 +115,7 @@ func (l *leader) runController() {
 		}
 		// A round that fails is superseded by the next one.
 		_ = l.submitMutation(l.ctx, mutation{edit: func(d *draft) error {
+			d.markLostNodes(l.agent.getFence())
 			l.planRound(d, moves, time.Now())
 			l.endTokenLeases(d)
 			return nil
@@ -168,6 +169,9 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		}
 		node := describeMember(record)
 		node.Health = h.getHealth(now, l.listeningSince, time.Duration(state.Config.RepairGraceMs)*time.Millisecond)
+		if record.IsLost {
+			node.Health = planner.Dead
+		}
 		node.IsDiskLow, node.LacksCopySpace, node.IsDiskFull = isDiskLow(h.report), lacksCopySpace(h.report), h.report.GetIsDiskFull()
 		node.IsUnhealthy = h.report.GetHealthProblem() != ""
 		if node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay {
@@ -291,7 +295,7 @@ func (l *leader) finishRemovals(d *draft) {
 	for _, record := range d.Nodes {
 		if id := record.Node.Id; record.State == nodeRemoving && countHostedGroups(d.ClusterState, id) == 0 {
 			removed := d.editNode(id)
-			removed.State, removed.InitialShards, removed.MayHoldTokenLease = nodeRemoved, nil, true
+			removed.State, removed.InitialShards, removed.MayHoldTokenLease = nodeRemoved, nil, !record.IsLost
 			l.agent.config.Logger.Info("removed a node", "removed_node_id", id)
 		}
 	}

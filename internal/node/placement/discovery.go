@@ -19,6 +19,7 @@ func (s discoveryService) IdentifyCluster(context.Context, *rootdiffv1.IdentifyC
 		for _, record := range listMembers(state) {
 			response.NodeAddresses = append(response.NodeAddresses, record.Node.GrpcAddress)
 		}
+		response.NodeAddresses = append(response.NodeAddresses, listLostAddresses(state)...)
 	}
 	return response, nil
 }

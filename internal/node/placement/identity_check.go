@@ -38,8 +38,9 @@ func (a *Agent) hasConfiguredClusterID() bool { return a.config.ClusterID != [16
 // since the first member of a new cluster knows the others only from that.
 func (a *Agent) selectListedAddresses(addresses []string) []string {
 	state, seeds := a.getState(), a.listCheckedSeeds()
+	lostAddresses := listLostAddresses(state)
 	return slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
-		return findNodeByAddress(state, address) == 0 && !slices.Contains(seeds, address)
+		return findNodeByAddress(state, address) == 0 && !slices.Contains(seeds, address) && !slices.Contains(lostAddresses, address)
 	})
 }
 
@@ -87,6 +88,9 @@ func (a *Agent) checkSeeds(ctx context.Context, timeout time.Duration) (isConfir
 		if response.ProcessId == a.processID {
 			response.ClusterId, otherSeedCount = nil, otherSeedCount-1 // The node cannot confirm itself.
 		} else if bytes.Equal(response.ClusterId, state.ClusterId) {
+			if isExcluded(response.Fence, a.getFence(), a.identity.Load()) && !a.isLost(response.NodeId) {
+				return false, nil, newExcludedError(a.identity.Load().NodeID)
+			}
 			isConfirmed = true
 			if response.RegisteredAddress != "" {
 				registeredAddresses = append(registeredAddresses, response.RegisteredAddress)

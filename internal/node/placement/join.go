@@ -48,6 +48,7 @@ func (a *Agent) GetIdentity() Identity { return *a.identity.Load() }
 
 func (a *Agent) adoptMembership(membership *peerpb.MembershipFile) {
 	a.identity.Store(&Identity{ClusterID: [16]byte(membership.State.ClusterId), NodeID: membership.NodeId, DiskID: membership.DiskId})
+	a.fence.setFence(membership.Fence)
 	a.publishState(membership.State)
 }
 
@@ -57,8 +58,7 @@ func (a *Agent) storeNewIdentity(host *multiraft.Host) error {
 	if err := host.InitializeLog(); err != nil {
 		return err
 	}
-	identity := a.identity.Load()
-	return a.directory.writeMembership(&peerpb.MembershipFile{NodeId: identity.NodeID, DiskId: identity.DiskID, State: a.firstSavedState})
+	return a.saveMembership(a.firstSavedState)
 }
 
 // createIdentity adopts a new membership, which Start stores. The caller holds identityMutex.
@@ -86,7 +86,7 @@ func (a *Agent) joinCluster(ctx context.Context) error {
 				if a.getState() != nil {
 					return nil // The seed had joined the cluster that this node founded meanwhile.
 				}
-				a.createIdentity(&peerpb.MembershipFile{NodeId: response.NodeId, DiskId: request.DiskId, State: response.State})
+				a.createIdentity(&peerpb.MembershipFile{NodeId: response.NodeId, DiskId: request.DiskId, State: response.State, Fence: response.Fence})
 				return nil
 			}
 			if errors.Is(err, apierror.ConditionFailed) && a.getState() == nil {
@@ -173,7 +173,7 @@ func newRemovedError(nodeID uint32) error {
 func findNodeByAddress(state *peerpb.ClusterState, address string) uint32 {
 	var found *peerpb.NodeRecord
 	for _, record := range state.Nodes {
-		if record.State != nodeRemoved && record.Node.GrpcAddress == address && record.Version > found.GetVersion() {
+		if record.State != nodeRemoved && !record.IsLost && record.Node.GrpcAddress == address && record.Version > found.GetVersion() {
 			found = record
 		}
 	}
@@ -212,6 +212,7 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 		}
 	}
 	err := l.mutate(ctx, func(d *draft) error {
+		d.markLostNodes(l.agent.getFence())
 		node.Id = findNodeByAddress(d.ClusterState, node.GrpcAddress)
 		if node.Id == 0 {
 			node.Id = uint32(len(d.Nodes)) + 1
@@ -227,5 +228,5 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 		return nil, err
 	}
 	l.agent.config.Logger.Info("node joined", "joined_node_id", node.Id, "address", node.GrpcAddress, "zone", node.Zone)
-	return &peerpb.JoinResponse{NodeId: node.Id, State: l.agent.getState()}, nil
+	return &peerpb.JoinResponse{NodeId: node.Id, State: l.agent.getState(), Fence: l.agent.getFence()}, nil
 }

@@ -22,7 +22,7 @@ func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest
 		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
 		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
 		response.ListedAddresses = s.agent.selectListedAddresses(request.JoinAddresses)
-		response.IsAwaitingNodes = len(state.Shards) == 0
+		response.IsAwaitingNodes, response.Fence = len(state.Shards) == 0, s.agent.getFence()
 	}
 	return response, nil
 }
@@ -96,14 +96,22 @@ func (s peerService) checkCluster(clusterID []byte) error {
 
 // checkTarget fails unless this is the running node that target names; its address may have been reused.
 func (s peerService) checkTarget(target *peerpb.NodeTarget) error {
-	if err := s.checkCluster(target.ClusterId); err != nil {
+	if err := s.checkIdentity(target); err != nil {
+		return err
+	}
+	if s.agent.host.Load() == nil || s.agent.ctx.Err() != nil {
+		return apierror.New(apierror.Unavailable, "node %d is starting or stopping", target.NodeId)
+	}
+	return nil
+}
+
+// checkIdentity is checkTarget for a node that need not have started.
+func (s peerService) checkIdentity(target *peerpb.NodeTarget) error {
+	if err := s.checkCluster(target.GetClusterId()); err != nil {
 		return err
 	}
 	if nodeID := s.agent.identity.Load().NodeID; nodeID != target.NodeId {
 		return apierror.New(apierror.Unavailable, "%s: expected node %d, actual %d", s.agent.config.GRPCAddress, target.NodeId, nodeID)
-	}
-	if s.agent.host.Load() == nil || s.agent.ctx.Err() != nil {
-		return apierror.New(apierror.Unavailable, "node %d is starting or stopping", target.NodeId)
 	}
 	return nil
 }

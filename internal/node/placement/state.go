@@ -32,7 +32,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
 		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
-		FormatVersion: state.FormatVersion, Holds: state.Holds,
+		FormatVersion: state.FormatVersion, Holds: state.Holds, ForcedVersion: state.ForcedVersion,
 	}
 }
 
@@ -78,6 +78,9 @@ func mergeRecords[Record any](records, changed []Record, getIndex func(Record) i
 
 // mergeDelta is the inverse of computeDelta. base may be nil.
 func mergeDelta(base, delta *peerpb.ClusterState) *peerpb.ClusterState {
+	if base.GetVersion() < delta.ForcedVersion {
+		base = nil // It may have records that the recovery has lost, and delta has all others.
+	}
 	state := copyState(delta)
 	state.Nodes = mergeRecords(base.GetNodes(), delta.Nodes, func(r *peerpb.NodeRecord) int { return int(r.Node.Id) - 1 })
 	state.Shards = mergeRecords(base.GetShards(), delta.Shards, func(r *peerpb.PlacementRecord) int { return int(r.Group) })
@@ -162,17 +165,18 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 	topology := &rootdiffv1.Topology{
 		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
-		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
+		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: listRecoveryGenerations(state),
 		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}
 	for _, record := range state.Nodes {
-		if record.State != nodeRemoved {
+		if record.State != nodeRemoved && !record.IsLost {
 			topology.Nodes = append(topology.Nodes, record.Node)
 		}
 	}
 	for shard, record := range state.Shards {
 		topology.Shards[shard] = record.Placement
 	}
+	omitLostNodes(topology, state)
 	return topology
 }
 
@@ -204,7 +208,9 @@ func (d *draft) setPlacement(group multiraft.GroupID, nodes, leaving []uint32) {
 		record = &d.Shards[group]
 	}
 	if old := (*record).GetPlacement(); !slices.Equal(old.GetNodeIds(), nodes) || !slices.Equal(old.GetLeavingNodeIds(), leaving) {
-		*record = &peerpb.PlacementRecord{Version: d.Version, Group: group, Placement: &rootdiffv1.ShardPlacement{NodeIds: nodes, LeavingNodeIds: leaving}}
+		*record = &peerpb.PlacementRecord{
+			Version: d.Version, Group: group, Placement: &rootdiffv1.ShardPlacement{NodeIds: nodes, LeavingNodeIds: leaving}, Gaps: (*record).GetGaps(),
+		}
 		d.isChanged = true
 	}
 }

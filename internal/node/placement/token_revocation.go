@@ -58,7 +58,7 @@ func (l *leader) checkRevocation(ctx context.Context, request *rootdiffv1.CheckR
 
 // listLeaseHolders returns the nodes that may accept tokens: the members, and the removed nodes that may not know of their removal.
 func listLeaseHolders(state *peerpb.ClusterState) []*peerpb.NodeRecord {
-	return slices.DeleteFunc(slices.Clone(state.Nodes), func(r *peerpb.NodeRecord) bool { return r.State == nodeRemoved && !r.MayHoldTokenLease })
+	return slices.DeleteFunc(slices.Clone(state.Nodes), func(r *peerpb.NodeRecord) bool { return r.IsLost || r.State == nodeRemoved && !r.MayHoldTokenLease })
 }
 
 // hasReceivedRemoval reports whether the node of record has its own removal in its state of knownVersion, and so refuses all tokens.

@@ -93,6 +93,7 @@ func startListeners(n *node) (_ *listeners, err error) {
 	trackStreams := grpc.ChainStreamInterceptor(n.budget.NewResponseInterceptor(auth.PeerMethodPrefix), n.budget.NewStreamUploadInterceptor(auth.PeerMethodPrefix))
 	// trackStreams replaces SendMsg and RecvMsg, so the authenticator must wrap its stream to check for a revoked token.
 	options := slices.Concat(rpc.NewServerOptions(), rpc.NewFramedServerOptions(transport, n.budget.NewChannelAccounts(auth.PeerMethodPrefix)), []grpc.ServerOption{trackStreams}, n.newLimitOptions(), authenticator.NewServerOptions(newConnectionHandle(limitedGRPC), reserveUpload), n.newStartupInterceptors())
+	options = append(options, n.agent.NewFenceServerOptions()...)
 	options = append(options, rpc.NewReceivePoolOption(n.budget.GetLimitBytes()))
 	l.grpc = grpc.NewServer(options...)
 	l.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)

@@ -180,6 +180,7 @@ func (n *node) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.dialOptions = append(slices.Clip(n.dialOptions), n.agent.NewFenceDialOptions()...)
 	hadIdentity := n.agent.HasIdentity()
 	n.gates.isMember.Store(hadIdentity)
 	// The agent and the listeners start first and stop first.

@@ -68,7 +68,7 @@ func (n *node) startRepairs() (stop func()) {
 	return n.shards.StartRepairs(shard.RepairConfig{
 		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, ListDesiredNodes: n.listDesiredNodes, BytesPerSecond: n.config.RepairBytesPerSecond,
 		SpanBytes: int(min(n.config.MemoryLimitBytes/spanMemoryDivisor, maxSpanBytes)), Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLowNow, Logger: n.logger,
-		IsSoleCopy: n.agent.GetReplicaCount() == 1,
+		IsSoleCopy: n.agent.GetReplicaCount() == 1, IsSkippedGeneration: n.agent.IsSkippedGeneration,
 	})
 }
 

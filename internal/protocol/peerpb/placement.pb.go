@@ -45,8 +45,10 @@ type ClusterState struct {
 	VersionBase uint64 `protobuf:"varint,30,opt,name=version_base,json=versionBase,proto3" json:"version_base,omitempty"`
 	// As in rootdiff.v1.Topology.
 	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version at which the metadata group was last forced, or 0. Every record has at least this version.
+	ForcedVersion uint64 `protobuf:"varint,40,opt,name=forced_version,json=forcedVersion,proto3" json:"forced_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -177,6 +179,13 @@ func (x *ClusterState) GetFormerShardCounts() []uint32 {
 	return nil
 }
 
+func (x *ClusterState) GetForcedVersion() uint64 {
+	if x != nil {
+		return x.ForcedVersion
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -189,8 +198,10 @@ type NodeRecord struct {
 	MayHoldTokenLease bool `protobuf:"varint,6,opt,name=may_hold_token_lease,json=mayHoldTokenLease,proto3" json:"may_hold_token_lease,omitempty"`
 	// Set after a change of disk_id, while the process of the former disk may still run cut off, and accept tokens.
 	HasReplacedLeaseHolder bool `protobuf:"varint,7,opt,name=has_replaced_lease_holder,json=hasReplacedLeaseHolder,proto3" json:"has_replaced_lease_holder,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Set by "cluster recover". The node is removed as soon as its replicas are replaced, and no new disk takes its ID.
+	IsLost        bool `protobuf:"varint,8,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -272,6 +283,13 @@ func (x *NodeRecord) GetHasReplacedLeaseHolder() bool {
 	return false
 }
 
+func (x *NodeRecord) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 type PlacementRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Version   uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -279,6 +297,8 @@ type PlacementRecord struct {
 	Placement *v1.ShardPlacement     `protobuf:"bytes,3,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The desired nodes that had no vote when the move in progress added them.
 	TargetNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=target_node_ids,json=targetNodeIds,proto3" json:"target_node_ids,omitempty"`
+	// One for each time that the shard was forced, in ascending order.
+	Gaps          []*GenerationGap `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +357,13 @@ func (x *PlacementRecord) GetPlacement() *v1.ShardPlacement {
 func (x *PlacementRecord) GetTargetNodeIds() []uint32 {
 	if x != nil {
 		return x.TargetNodeIds
+	}
+	return nil
+}
+
+func (x *PlacementRecord) GetGaps() []*GenerationGap {
+	if x != nil {
+		return x.Gaps
 	}
 	return nil
 }
@@ -1427,6 +1454,7 @@ type MembershipFile struct {
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	DiskId        uint64                 `protobuf:"varint,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	State         *ClusterState          `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Fence         *RecoveryFence         `protobuf:"bytes,4,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1510,230 @@ func (x *MembershipFile) GetState() *ClusterState {
 	return nil
 }
 
+func (x *MembershipFile) GetFence() *RecoveryFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+type InspectNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *NodeTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	KnownVersion  uint64                 `protobuf:"varint,2,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectNodeRequest) Reset() {
+	*x = InspectNodeRequest{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectNodeRequest) ProtoMessage() {}
+
+func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectNodeRequest.ProtoReflect.Descriptor instead.
+func (*InspectNodeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *InspectNodeRequest) GetTarget() *NodeTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *InspectNodeRequest) GetKnownVersion() uint64 {
+	if x != nil {
+		return x.KnownVersion
+	}
+	return 0
+}
+
+type NodeInspection struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DiskId uint64                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	UnixUs int64                  `protobuf:"varint,2,opt,name=unix_us,json=unixUs,proto3" json:"unix_us,omitempty"`
+	Fence  *RecoveryFence         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Complete, and unset unless it is newer than known_version.
+	State *ClusterState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// True while replicas is incomplete, or a ForceGroups is changing it.
+	IsBusy   bool                 `protobuf:"varint,5,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	Replicas []*ReplicaInspection `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Why ConfirmDisk would fail, or empty.
+	ConfirmationProblem string `protobuf:"bytes,7,opt,name=confirmation_problem,json=confirmationProblem,proto3" json:"confirmation_problem,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *NodeInspection) Reset() {
+	*x = NodeInspection{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeInspection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeInspection) ProtoMessage() {}
+
+func (x *NodeInspection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
+func (*NodeInspection) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *NodeInspection) GetDiskId() uint64 {
+	if x != nil {
+		return x.DiskId
+	}
+	return 0
+}
+
+func (x *NodeInspection) GetUnixUs() int64 {
+	if x != nil {
+		return x.UnixUs
+	}
+	return 0
+}
+
+func (x *NodeInspection) GetFence() *RecoveryFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetState() *ClusterState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetIsBusy() bool {
+	if x != nil {
+		return x.IsBusy
+	}
+	return false
+}
+
+func (x *NodeInspection) GetReplicas() []*ReplicaInspection {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NodeInspection) GetConfirmationProblem() string {
+	if x != nil {
+		return x.ConfirmationProblem
+	}
+	return ""
+}
+
+// RecoveryOrder is valid only in its recovery epoch.
+type RecoveryOrder struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Target *NodeTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	Epoch  uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Groups []*ForcedGroup         `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The newest state of any survivor, if groups has the metadata group.
+	State         *ClusterState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryOrder) Reset() {
+	*x = RecoveryOrder{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryOrder) ProtoMessage() {}
+
+func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
+func (*RecoveryOrder) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RecoveryOrder) GetTarget() *NodeTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RecoveryOrder) GetGroups() []*ForcedGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetState() *ClusterState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 type NodeTarget struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId []byte                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1496,7 +1748,7 @@ type NodeTarget struct {
 
 func (x *NodeTarget) Reset() {
 	*x = NodeTarget{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1760,7 @@ func (x *NodeTarget) String() string {
 func (*NodeTarget) ProtoMessage() {}
 
 func (x *NodeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1773,7 @@ func (x *NodeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTarget.ProtoReflect.Descriptor instead.
 func (*NodeTarget) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeTarget) GetClusterId() []byte {
@@ -1564,7 +1816,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1828,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1841,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IdentifyRequest) GetNodeId() uint32 {
@@ -1620,14 +1872,15 @@ type IdentifyResponse struct {
 	// Those of the request's join_addresses that are members' addresses, or in this node's own --join list.
 	ListedAddresses []string `protobuf:"bytes,7,rep,name=listed_addresses,json=listedAddresses,proto3" json:"listed_addresses,omitempty"`
 	// True until the cluster has the nodes that "cluster init" asked for, and so has no shards.
-	IsAwaitingNodes bool `protobuf:"varint,8,opt,name=is_awaiting_nodes,json=isAwaitingNodes,proto3" json:"is_awaiting_nodes,omitempty"`
+	IsAwaitingNodes bool           `protobuf:"varint,8,opt,name=is_awaiting_nodes,json=isAwaitingNodes,proto3" json:"is_awaiting_nodes,omitempty"`
+	Fence           *RecoveryFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1892,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1905,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IdentifyResponse) GetClusterId() []byte {
@@ -1704,6 +1957,13 @@ func (x *IdentifyResponse) GetIsAwaitingNodes() bool {
 	return false
 }
 
+func (x *IdentifyResponse) GetFence() *RecoveryFence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1715,7 +1975,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1987,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +2000,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -1768,13 +2028,14 @@ type JoinResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	State         *ClusterState          `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	Fence         *RecoveryFence         `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +2047,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +2060,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinResponse) GetNodeId() uint32 {
@@ -1812,6 +2073,13 @@ func (x *JoinResponse) GetNodeId() uint32 {
 func (x *JoinResponse) GetState() *ClusterState {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetFence() *RecoveryFence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -1832,7 +2100,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +2112,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +2125,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SyncRequest) GetClusterId() []byte {
@@ -1927,7 +2195,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2207,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2220,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -2005,7 +2273,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2285,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2298,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -2081,7 +2349,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2361,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2374,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -2142,7 +2410,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2154,7 +2422,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2167,7 +2435,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -2203,7 +2471,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2483,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2496,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -2258,7 +2526,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2538,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2551,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -2337,7 +2605,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2617,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2630,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -2501,7 +2769,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2781,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2794,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -2673,7 +2941,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\"\x8a\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xb1\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2690,7 +2958,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
 	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
-	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCountsJ\x04\b\f\x10\r\"\xca\x02\n" +
+	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
+	"\x0eforced_version\x18( \x01(\x04R\rforcedVersionJ\x04\b\f\x10\r\"\xe3\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -2699,12 +2968,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\adisk_id\x18\x04 \x01(\x04R\x06diskId\x12H\n" +
 	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\x12/\n" +
 	"\x14may_hold_token_lease\x18\x06 \x01(\bR\x11mayHoldTokenLease\x129\n" +
-	"\x19has_replaced_lease_holder\x18\a \x01(\bR\x16hasReplacedLeaseHolder\"\xa4\x01\n" +
+	"\x19has_replaced_lease_holder\x18\a \x01(\bR\x16hasReplacedLeaseHolder\x12\x17\n" +
+	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xd9\x01\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1b.rootdiff.v1.ShardPlacementR\tplacement\x12&\n" +
-	"\x0ftarget_node_ids\x18\x04 \x03(\rR\rtargetNodeIds\"]\n" +
+	"\x0ftarget_node_ids\x18\x04 \x03(\rR\rtargetNodeIds\x123\n" +
+	"\x04gaps\x18\n" +
+	" \x03(\v2\x1f.rootdiff.peer.v2.GenerationGapR\x04gaps\"]\n" +
 	"\bTokenSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.rootdiff.peer.v2.TokenRecordR\arecords\"X\n" +
@@ -2810,11 +3082,28 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\tconsumers\x18\x03 \x03(\v2 .rootdiff.peer.v2.ConsumerRecordR\tconsumers\x12?\n" +
 	"\fslot_records\x182 \x03(\v2\x1c.rootdiff.peer.v2.SlotRecordR\vslotRecords\x125\n" +
 	"\x06groups\x18\n" +
-	" \x03(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06groups\"x\n" +
+	" \x03(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06groups\"\xaf\x01\n" +
 	"\x0eMembershipFile\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x124\n" +
-	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\"\x98\x01\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\x125\n" +
+	"\x05fence\x18\x04 \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\"o\n" +
+	"\x12InspectNodeRequest\x124\n" +
+	"\x06target\x18\x01 \x01(\v2\x1c.rootdiff.peer.v2.NodeTargetR\x06target\x12#\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xbc\x02\n" +
+	"\x0eNodeInspection\x12\x17\n" +
+	"\adisk_id\x18\x01 \x01(\x04R\x06diskId\x12\x17\n" +
+	"\aunix_us\x18\x02 \x01(\x03R\x06unixUs\x125\n" +
+	"\x05fence\x18\x03 \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\x124\n" +
+	"\x05state\x18\x04 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\x12\x17\n" +
+	"\ais_busy\x18\x05 \x01(\bR\x06isBusy\x12?\n" +
+	"\breplicas\x18\x06 \x03(\v2#.rootdiff.peer.v2.ReplicaInspectionR\breplicas\x121\n" +
+	"\x14confirmation_problem\x18\a \x01(\tR\x13confirmationProblem\"\xc8\x01\n" +
+	"\rRecoveryOrder\x124\n" +
+	"\x06target\x18\x01 \x01(\v2\x1c.rootdiff.peer.v2.NodeTargetR\x06target\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x125\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1d.rootdiff.peer.v2.ForcedGroupR\x06groups\x124\n" +
+	"\x05state\x18\x04 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\"\x98\x01\n" +
 	"\n" +
 	"NodeTarget\x12\x1d\n" +
 	"\n" +
@@ -2824,7 +3113,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"W\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\x96\x02\n" +
+	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\xcd\x02\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -2835,15 +3124,17 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"isFounding\x12-\n" +
 	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12)\n" +
 	"\x10listed_addresses\x18\a \x03(\tR\x0flistedAddresses\x12*\n" +
-	"\x11is_awaiting_nodes\x18\b \x01(\bR\x0fisAwaitingNodesJ\x04\b\x06\x10\a\"r\n" +
+	"\x11is_awaiting_nodes\x18\b \x01(\bR\x0fisAwaitingNodes\x125\n" +
+	"\x05fence\x18\t \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fenceJ\x04\b\x06\x10\a\"r\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x04R\tprocessIdJ\x04\b\x04\x10\x05\"]\n" +
+	"process_id\x18\x03 \x01(\x04R\tprocessIdJ\x04\b\x04\x10\x05\"\x94\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x124\n" +
-	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\"\x95\x02\n" +
+	"\x05state\x18\x02 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05state\x125\n" +
+	"\x05fence\x18\x03 \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\"\x95\x02\n" +
 	"\vSyncRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12%\n" +
@@ -2938,7 +3229,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
 	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate\x12!\n" +
 	"\fslot_version\x18\x1e \x01(\x04R\vslotVersion\x12'\n" +
-	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xf4\x05\n" +
+	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xd7\b\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v2.IdentifyRequest\x1a\".rootdiff.peer.v2.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v2.JoinRequest\x1a\x1e.rootdiff.peer.v2.JoinResponse\x12E\n" +
@@ -2949,7 +3240,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x10CoordinateGroups\x12!.rootdiff.peer.v2.GroupHeartbeats\x1a\".rootdiff.peer.v2.GroupAssignments\x12L\n" +
 	"\vUpdateSlots\x12\x1d.rootdiff.peer.v2.SlotRequest\x1a\x1e.rootdiff.peer.v2.SlotResponse\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a\x1c.rootdiff.peer.v2.NodeReport\x12M\n" +
-	"\vConfirmDisk\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
+	"\vConfirmDisk\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponse\x12Q\n" +
+	"\rExchangeFence\x12\x1f.rootdiff.peer.v2.FenceExchange\x1a\x1f.rootdiff.peer.v2.FenceExchange\x12U\n" +
+	"\vInspectNode\x12$.rootdiff.peer.v2.InspectNodeRequest\x1a .rootdiff.peer.v2.NodeInspection\x12\\\n" +
+	"\x0eRecordRecovery\x12\x1f.rootdiff.peer.v2.RecoveryOrder\x1a).rootdiff.peer.v2.RecoveryAcknowledgement\x12Y\n" +
+	"\vForceGroups\x12\x1f.rootdiff.peer.v2.RecoveryOrder\x1a).rootdiff.peer.v2.RecoveryAcknowledgementB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_placement_proto_rawDescOnce sync.Once
@@ -2963,7 +3258,7 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),              // 0: rootdiff.peer.v2.ClusterState
 	(*NodeRecord)(nil),                // 1: rootdiff.peer.v2.NodeRecord
@@ -2983,112 +3278,140 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v2.MetadataEntry
 	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v2.MetadataSnapshot
 	(*MembershipFile)(nil),            // 17: rootdiff.peer.v2.MembershipFile
-	(*NodeTarget)(nil),                // 18: rootdiff.peer.v2.NodeTarget
-	(*IdentifyRequest)(nil),           // 19: rootdiff.peer.v2.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 20: rootdiff.peer.v2.IdentifyResponse
-	(*JoinRequest)(nil),               // 21: rootdiff.peer.v2.JoinRequest
-	(*JoinResponse)(nil),              // 22: rootdiff.peer.v2.JoinResponse
-	(*SyncRequest)(nil),               // 23: rootdiff.peer.v2.SyncRequest
-	(*SyncResponse)(nil),              // 24: rootdiff.peer.v2.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 25: rootdiff.peer.v2.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 26: rootdiff.peer.v2.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 27: rootdiff.peer.v2.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 28: rootdiff.peer.v2.FetchStateResponse
-	(*AddressHint)(nil),               // 29: rootdiff.peer.v2.AddressHint
-	(*NodeReport)(nil),                // 30: rootdiff.peer.v2.NodeReport
-	(*ReplicaReport)(nil),             // 31: rootdiff.peer.v2.ReplicaReport
-	nil,                               // 32: rootdiff.peer.v2.GroupUpdate.ProgressEntry
-	nil,                               // 33: rootdiff.peer.v2.NodeReport.HeldBytesEntry
-	(*v1.ClusterConfig)(nil),          // 34: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 35: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 36: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 37: rootdiff.v1.ShardPlacement
-	(*v1.Token)(nil),                  // 38: rootdiff.v1.Token
-	(*OpenSlot)(nil),                  // 39: rootdiff.peer.v2.OpenSlot
-	(*v1.ConsumerReport)(nil),         // 40: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 41: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 42: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 43: rootdiff.v1.Error
-	(*GroupChange)(nil),               // 44: rootdiff.peer.v2.GroupChange
-	(*SlotRecord)(nil),                // 45: rootdiff.peer.v2.SlotRecord
-	(*SlotRecordKey)(nil),             // 46: rootdiff.peer.v2.SlotRecordKey
-	(*GroupRecord)(nil),               // 47: rootdiff.peer.v2.GroupRecord
-	(*SlotRequest)(nil),               // 48: rootdiff.peer.v2.SlotRequest
-	(*SlotResponse)(nil),              // 49: rootdiff.peer.v2.SlotResponse
-	(*v1.ConfirmDiskResponse)(nil),    // 50: rootdiff.v1.ConfirmDiskResponse
+	(*InspectNodeRequest)(nil),        // 18: rootdiff.peer.v2.InspectNodeRequest
+	(*NodeInspection)(nil),            // 19: rootdiff.peer.v2.NodeInspection
+	(*RecoveryOrder)(nil),             // 20: rootdiff.peer.v2.RecoveryOrder
+	(*NodeTarget)(nil),                // 21: rootdiff.peer.v2.NodeTarget
+	(*IdentifyRequest)(nil),           // 22: rootdiff.peer.v2.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 23: rootdiff.peer.v2.IdentifyResponse
+	(*JoinRequest)(nil),               // 24: rootdiff.peer.v2.JoinRequest
+	(*JoinResponse)(nil),              // 25: rootdiff.peer.v2.JoinResponse
+	(*SyncRequest)(nil),               // 26: rootdiff.peer.v2.SyncRequest
+	(*SyncResponse)(nil),              // 27: rootdiff.peer.v2.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 28: rootdiff.peer.v2.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 29: rootdiff.peer.v2.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 30: rootdiff.peer.v2.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 31: rootdiff.peer.v2.FetchStateResponse
+	(*AddressHint)(nil),               // 32: rootdiff.peer.v2.AddressHint
+	(*NodeReport)(nil),                // 33: rootdiff.peer.v2.NodeReport
+	(*ReplicaReport)(nil),             // 34: rootdiff.peer.v2.ReplicaReport
+	nil,                               // 35: rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	nil,                               // 36: rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),          // 37: rootdiff.v1.ClusterConfig
+	(*v1.Node)(nil),                   // 38: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 39: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 40: rootdiff.v1.ShardPlacement
+	(*GenerationGap)(nil),             // 41: rootdiff.peer.v2.GenerationGap
+	(*v1.Token)(nil),                  // 42: rootdiff.v1.Token
+	(*OpenSlot)(nil),                  // 43: rootdiff.peer.v2.OpenSlot
+	(*v1.ConsumerReport)(nil),         // 44: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 45: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 46: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 47: rootdiff.v1.Error
+	(*GroupChange)(nil),               // 48: rootdiff.peer.v2.GroupChange
+	(*SlotRecord)(nil),                // 49: rootdiff.peer.v2.SlotRecord
+	(*SlotRecordKey)(nil),             // 50: rootdiff.peer.v2.SlotRecordKey
+	(*GroupRecord)(nil),               // 51: rootdiff.peer.v2.GroupRecord
+	(*RecoveryFence)(nil),             // 52: rootdiff.peer.v2.RecoveryFence
+	(*ReplicaInspection)(nil),         // 53: rootdiff.peer.v2.ReplicaInspection
+	(*ForcedGroup)(nil),               // 54: rootdiff.peer.v2.ForcedGroup
+	(*SlotRequest)(nil),               // 55: rootdiff.peer.v2.SlotRequest
+	(*FenceExchange)(nil),             // 56: rootdiff.peer.v2.FenceExchange
+	(*SlotResponse)(nil),              // 57: rootdiff.peer.v2.SlotResponse
+	(*v1.ConfirmDiskResponse)(nil),    // 58: rootdiff.v1.ConfirmDiskResponse
+	(*RecoveryAcknowledgement)(nil),   // 59: rootdiff.peer.v2.RecoveryAcknowledgement
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	34, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	37, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v2.ClusterState.nodes:type_name -> rootdiff.peer.v2.NodeRecord
 	2,  // 2: rootdiff.peer.v2.ClusterState.shards:type_name -> rootdiff.peer.v2.PlacementRecord
 	2,  // 3: rootdiff.peer.v2.ClusterState.metadata:type_name -> rootdiff.peer.v2.PlacementRecord
 	3,  // 4: rootdiff.peer.v2.ClusterState.tokens:type_name -> rootdiff.peer.v2.TokenSet
 	5,  // 5: rootdiff.peer.v2.ClusterState.holds:type_name -> rootdiff.peer.v2.HoldSet
-	35, // 6: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
-	36, // 7: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	38, // 6: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
+	39, // 7: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 8: rootdiff.peer.v2.NodeRecord.initial_shards:type_name -> rootdiff.peer.v2.PlacementRecord
-	37, // 9: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
-	4,  // 10: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
-	38, // 11: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
-	6,  // 12: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
-	7,  // 13: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
-	39, // 14: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
-	40, // 15: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	9,  // 16: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
-	8,  // 17: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
-	11, // 18: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
-	32, // 19: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
-	41, // 20: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 21: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
-	42, // 22: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	43, // 23: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 24: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 25: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	40, // 26: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 27: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
-	44, // 28: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
-	45, // 29: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	46, // 30: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
-	0,  // 31: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 32: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	45, // 33: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	47, // 34: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
-	0,  // 35: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
-	35, // 36: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 37: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
-	35, // 38: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
-	30, // 39: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
-	0,  // 40: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	29, // 41: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
-	23, // 42: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
-	0,  // 43: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	0,  // 44: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	31, // 45: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
-	33, // 46: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
-	9,  // 47: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
-	19, // 48: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
-	21, // 49: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
-	23, // 50: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
-	27, // 51: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
-	25, // 52: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
-	12, // 53: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
-	48, // 54: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
-	18, // 55: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
-	18, // 56: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
-	20, // 57: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
-	22, // 58: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
-	24, // 59: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
-	28, // 60: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
-	26, // 61: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
-	13, // 62: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
-	49, // 63: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
-	30, // 64: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
-	50, // 65: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	57, // [57:66] is the sub-list for method output_type
-	48, // [48:57] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	40, // 9: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	41, // 10: rootdiff.peer.v2.PlacementRecord.gaps:type_name -> rootdiff.peer.v2.GenerationGap
+	4,  // 11: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
+	42, // 12: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
+	6,  // 13: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
+	7,  // 14: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
+	43, // 15: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
+	44, // 16: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	9,  // 17: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
+	8,  // 18: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
+	11, // 19: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
+	35, // 20: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	45, // 21: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 22: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
+	46, // 23: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	47, // 24: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 25: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 26: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	44, // 27: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 28: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
+	48, // 29: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
+	49, // 30: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	50, // 31: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
+	0,  // 32: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 33: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	49, // 34: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	51, // 35: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
+	0,  // 36: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
+	52, // 37: rootdiff.peer.v2.MembershipFile.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	21, // 38: rootdiff.peer.v2.InspectNodeRequest.target:type_name -> rootdiff.peer.v2.NodeTarget
+	52, // 39: rootdiff.peer.v2.NodeInspection.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	0,  // 40: rootdiff.peer.v2.NodeInspection.state:type_name -> rootdiff.peer.v2.ClusterState
+	53, // 41: rootdiff.peer.v2.NodeInspection.replicas:type_name -> rootdiff.peer.v2.ReplicaInspection
+	21, // 42: rootdiff.peer.v2.RecoveryOrder.target:type_name -> rootdiff.peer.v2.NodeTarget
+	54, // 43: rootdiff.peer.v2.RecoveryOrder.groups:type_name -> rootdiff.peer.v2.ForcedGroup
+	0,  // 44: rootdiff.peer.v2.RecoveryOrder.state:type_name -> rootdiff.peer.v2.ClusterState
+	52, // 45: rootdiff.peer.v2.IdentifyResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	38, // 46: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 47: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
+	52, // 48: rootdiff.peer.v2.JoinResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	38, // 49: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
+	33, // 50: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
+	0,  // 51: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	32, // 52: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
+	26, // 53: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
+	0,  // 54: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	0,  // 55: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	34, // 56: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
+	36, // 57: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	9,  // 58: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
+	22, // 59: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
+	24, // 60: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
+	26, // 61: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
+	30, // 62: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
+	28, // 63: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
+	12, // 64: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
+	55, // 65: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
+	21, // 66: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
+	21, // 67: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
+	56, // 68: rootdiff.peer.v2.Placement.ExchangeFence:input_type -> rootdiff.peer.v2.FenceExchange
+	18, // 69: rootdiff.peer.v2.Placement.InspectNode:input_type -> rootdiff.peer.v2.InspectNodeRequest
+	20, // 70: rootdiff.peer.v2.Placement.RecordRecovery:input_type -> rootdiff.peer.v2.RecoveryOrder
+	20, // 71: rootdiff.peer.v2.Placement.ForceGroups:input_type -> rootdiff.peer.v2.RecoveryOrder
+	23, // 72: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
+	25, // 73: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
+	27, // 74: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
+	31, // 75: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
+	29, // 76: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
+	13, // 77: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
+	57, // 78: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
+	33, // 79: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
+	58, // 80: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	56, // 81: rootdiff.peer.v2.Placement.ExchangeFence:output_type -> rootdiff.peer.v2.FenceExchange
+	19, // 82: rootdiff.peer.v2.Placement.InspectNode:output_type -> rootdiff.peer.v2.NodeInspection
+	59, // 83: rootdiff.peer.v2.Placement.RecordRecovery:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	59, // 84: rootdiff.peer.v2.Placement.ForceGroups:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	72, // [72:85] is the sub-list for method output_type
+	59, // [59:72] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3098,17 +3421,18 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	}
 	file_internal_protocol_peerpb_slot_proto_init()
 	file_internal_protocol_peerpb_group_proto_init()
+	file_internal_protocol_peerpb_recovery_proto_init()
 	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

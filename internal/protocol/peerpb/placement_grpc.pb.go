@@ -29,6 +29,10 @@ const (
 	Placement_UpdateSlots_FullMethodName       = "/rootdiff.peer.v2.Placement/UpdateSlots"
 	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v2.Placement/GetReport"
 	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v2.Placement/ConfirmDisk"
+	Placement_ExchangeFence_FullMethodName     = "/rootdiff.peer.v2.Placement/ExchangeFence"
+	Placement_InspectNode_FullMethodName       = "/rootdiff.peer.v2.Placement/InspectNode"
+	Placement_RecordRecovery_FullMethodName    = "/rootdiff.peer.v2.Placement/RecordRecovery"
+	Placement_ForceGroups_FullMethodName       = "/rootdiff.peer.v2.Placement/ForceGroups"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -55,6 +59,14 @@ type PlacementClient interface {
 	UpdateSlots(ctx context.Context, in *SlotRequest, opts ...grpc.CallOption) (*SlotResponse, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
+	// ExchangeFence gives both nodes the later of their fences. It returns once the receiver's is durable.
+	ExchangeFence(ctx context.Context, in *FenceExchange, opts ...grpc.CallOption) (*FenceExchange, error)
+	// InspectNode changes nothing, and is answered in any recovery epoch.
+	InspectNode(ctx context.Context, in *InspectNodeRequest, opts ...grpc.CallOption) (*NodeInspection, error)
+	// RecordRecovery is answered by the metadata leader. It precedes the ForceGroups of its shards.
+	RecordRecovery(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*RecoveryAcknowledgement, error)
+	// ForceGroups makes the receiver's replicas the only members of their groups.
+	ForceGroups(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*RecoveryAcknowledgement, error)
 }
 
 type placementClient struct {
@@ -155,6 +167,46 @@ func (c *placementClient) ConfirmDisk(ctx context.Context, in *NodeTarget, opts 
 	return out, nil
 }
 
+func (c *placementClient) ExchangeFence(ctx context.Context, in *FenceExchange, opts ...grpc.CallOption) (*FenceExchange, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FenceExchange)
+	err := c.cc.Invoke(ctx, Placement_ExchangeFence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *placementClient) InspectNode(ctx context.Context, in *InspectNodeRequest, opts ...grpc.CallOption) (*NodeInspection, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NodeInspection)
+	err := c.cc.Invoke(ctx, Placement_InspectNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *placementClient) RecordRecovery(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*RecoveryAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryAcknowledgement)
+	err := c.cc.Invoke(ctx, Placement_RecordRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *placementClient) ForceGroups(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*RecoveryAcknowledgement, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryAcknowledgement)
+	err := c.cc.Invoke(ctx, Placement_ForceGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PlacementServer is the server API for Placement service.
 // All implementations must embed UnimplementedPlacementServer
 // for forward compatibility.
@@ -179,6 +231,14 @@ type PlacementServer interface {
 	UpdateSlots(context.Context, *SlotRequest) (*SlotResponse, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
+	// ExchangeFence gives both nodes the later of their fences. It returns once the receiver's is durable.
+	ExchangeFence(context.Context, *FenceExchange) (*FenceExchange, error)
+	// InspectNode changes nothing, and is answered in any recovery epoch.
+	InspectNode(context.Context, *InspectNodeRequest) (*NodeInspection, error)
+	// RecordRecovery is answered by the metadata leader. It precedes the ForceGroups of its shards.
+	RecordRecovery(context.Context, *RecoveryOrder) (*RecoveryAcknowledgement, error)
+	// ForceGroups makes the receiver's replicas the only members of their groups.
+	ForceGroups(context.Context, *RecoveryOrder) (*RecoveryAcknowledgement, error)
 	mustEmbedUnimplementedPlacementServer()
 }
 
@@ -215,6 +275,18 @@ func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*No
 }
 func (UnimplementedPlacementServer) ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
+}
+func (UnimplementedPlacementServer) ExchangeFence(context.Context, *FenceExchange) (*FenceExchange, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeFence not implemented")
+}
+func (UnimplementedPlacementServer) InspectNode(context.Context, *InspectNodeRequest) (*NodeInspection, error) {
+	return nil, status.Error(codes.Unimplemented, "method InspectNode not implemented")
+}
+func (UnimplementedPlacementServer) RecordRecovery(context.Context, *RecoveryOrder) (*RecoveryAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordRecovery not implemented")
+}
+func (UnimplementedPlacementServer) ForceGroups(context.Context, *RecoveryOrder) (*RecoveryAcknowledgement, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForceGroups not implemented")
 }
 func (UnimplementedPlacementServer) mustEmbedUnimplementedPlacementServer() {}
 func (UnimplementedPlacementServer) testEmbeddedByValue()                   {}
@@ -399,6 +471,78 @@ func _Placement_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_ExchangeFence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceExchange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).ExchangeFence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_ExchangeFence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).ExchangeFence(ctx, req.(*FenceExchange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Placement_InspectNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InspectNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).InspectNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_InspectNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).InspectNode(ctx, req.(*InspectNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Placement_RecordRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoveryOrder)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).RecordRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_RecordRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).RecordRecovery(ctx, req.(*RecoveryOrder))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Placement_ForceGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoveryOrder)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).ForceGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_ForceGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).ForceGroups(ctx, req.(*RecoveryOrder))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Placement_ServiceDesc is the grpc.ServiceDesc for Placement service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -441,6 +585,22 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _Placement_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "ExchangeFence",
+			Handler:    _Placement_ExchangeFence_Handler,
+		},
+		{
+			MethodName: "InspectNode",
+			Handler:    _Placement_InspectNode_Handler,
+		},
+		{
+			MethodName: "RecordRecovery",
+			Handler:    _Placement_RecordRecovery_Handler,
+		},
+		{
+			MethodName: "ForceGroups",
+			Handler:    _Placement_ForceGroups_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -68,14 +68,22 @@ func (h *Host) ConfirmDisk(isMarkerDeleted bool) error {
 	if isMarkerDeleted {
 		h.config.Log.ForgetLeftoverMarkers()
 	}
-	h.forgetDefeatedMarkers()
-	if markers := h.config.Log.ListLeftoverMarkers(); len(markers) > 0 {
-		return fmt.Errorf("the disk of node %d is not confirmed, because a sync marker of an earlier run could later prove a restored copy current. "+
-			"Delete these markers if they still exist, and repeat the command with --marker-deleted: %s", h.config.NodeID, strings.Join(markers, "; "))
+	if err := h.CheckLeftoverMarkers(); err != nil {
+		return err
 	}
 	confirmation := recovery.Confirmation{WallTime: h.scheduler.getWallTime()}
 	for _, w := range h.workers {
 		w.post(func() { w.visitReplicas(func(r *replica) { r.stepRecovery(confirmation) }) })
+	}
+	return nil
+}
+
+// CheckLeftoverMarkers returns the error of ConfirmDisk, and confirms nothing.
+func (h *Host) CheckLeftoverMarkers() error {
+	h.forgetDefeatedMarkers()
+	if markers := h.config.Log.ListLeftoverMarkers(); len(markers) > 0 {
+		return fmt.Errorf("the disk of node %d is not confirmed, because a sync marker of an earlier run could later prove a restored copy current. "+
+			"Delete these markers if they still exist, and run \"rootdiff node confirm-disk\" with --marker-deleted: %s", h.config.NodeID, strings.Join(markers, "; "))
 	}
 	return nil
 }

@@ -29,7 +29,7 @@
 //
 //   - A message that depends on a log write is sent after that write is durable.
 //   - A replica ID is created once. A replica that lost state never votes again
-//     under its ID, and only a createRequest or BootstrapGroups creates a replica.
+//     under its ID, and only a createRequest, BootstrapGroups or ForceGroup creates a replica.
 //   - A replica on a possibly old disk is unproven until package recovery clears it. Its peers refuse an
 //     earlier copy of that disk.
 //   - A voter's data is deleted only after its removal is committed. A damaged voter is rebuilt with its log and its vote.

@@ -87,15 +87,20 @@ func (w *worker) handleCreateRequest(m message, request *createRequest) {
 	if slot.isCreating || slot.tombstone != nil && (slot.tombstone.hasEntries || slot.tombstone.configuration.entry.index > index) {
 		return
 	}
+	w.createReplica(slot, request.configuration, func(r *replica) { r.send(m.from, &createReply{index}) })
+}
+
+// createReplica fills a slot without a replica, and calls onOpened once the new one is durable and open.
+func (w *worker) createReplica(slot *groupSlot, configuration *configuration, onOpened func(*replica)) {
 	slot.isCreating = true
 	w.discardMachine(slot, true, func() {
 		slot.isCreating = false
 		incarnation := 1 + w.random.Uint64N(1<<(63-membership.NodeIDBits)-1)
 		id := ReplicaID(incarnation<<membership.NodeIDBits) | ReplicaID(w.host.config.NodeID)
 		w.batch.Remove(slot.id)
-		r := w.addReplica(slot, replicaRecord{id: id, configuration: request.configuration})
+		r := w.addReplica(slot, replicaRecord{id: id, configuration: configuration})
 		r.saveRecord()
-		r.runWhenDurable(func() { r.openMachine(func() { r.send(m.from, &createReply{index}) }) })
+		r.runWhenDurable(func() { r.openMachine(func() { onOpened(r) }) })
 	})
 }
 

@@ -42,6 +42,8 @@ type RepairConfig struct {
 	NewPeerSource func(nodeID, shard uint32) historysync.Source
 	// ListDesiredNodes returns the nodes that should host a shard.
 	ListDesiredNodes func(shard uint32) []uint32
+	// IsSkippedGeneration reports whether a recovery of shard may have lost the root at generation. It may be nil.
+	IsSkippedGeneration func(shard uint32, generation uint64) bool
 	// IsSoleCopy is true if each shard has one replica.
 	IsSoleCopy bool
 	// BytesPerSecond limits what the repairs of a node read, together.

@@ -173,7 +173,7 @@ func (t *repairTask) runRound(ctx context.Context, isLast bool) error {
 
 // openBuilder continues the previous attempt if that has reached a retained root, and else starts at the oldest.
 func (t *repairTask) openBuilder(ctx context.Context, fetcher *historysync.Fetcher, target wire.Root) (err error) {
-	first, err := fetcher.FindFirstRoot(ctx)
+	first, err := t.manager.findFirstRoot(ctx, t.shard, fetcher)
 	if err != nil {
 		return err
 	}

@@ -65,7 +65,7 @@ func (m *Manager) openRetiredSources(shard uint32) (sources []*historysync.Local
 		source, err := m.openClosedSource(filesystem.PathJoin(parent, name))
 		switch {
 		case err != nil:
-		case len(source.ListFiles()) == 0:
+		case len(source.ListFiles()) == 0 || m.mayHaveLostRoots(shard, source):
 			source.Close()
 		default:
 			sources = append(sources, source)

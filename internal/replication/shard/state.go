@@ -17,11 +17,13 @@ type state struct {
 	appliedIndex       uint64
 	position           wire.Position
 	clockMs, horizonMs uint64
-	// holdSet, writeBacks, operations and timeline end the encoding. Each is absent while it and what follows are empty.
+	// holdSet, writeBacks, operations, timeline and recoveryGeneration end the encoding. Each is absent while it and what follows are empty.
 	holdSet    holdSet
 	writeBacks writeBacks
 	operations *operation.Table
 	timeline   timeline
+	// recoveryGeneration is that of the last SkipTo, or 0.
+	recoveryGeneration uint64
 
 	sessions *sessionTable
 	// resultBytes is derived from the results of sessions.
@@ -61,7 +63,8 @@ func (s *state) encode() []byte {
 		buffer = s.keys.AppendRuns(buffer)
 	}
 	buffer = s.holdSet.appendTo(buffer, s.version)
-	endsAtWriteBacks := s.operations.IsEmpty() && s.timeline.isEmpty()
+	endsAtOperations := s.timeline.isEmpty() && s.recoveryGeneration == 0
+	endsAtWriteBacks := s.operations.IsEmpty() && endsAtOperations
 	if s.writeBacks.isEmpty() && endsAtWriteBacks {
 		return buffer
 	}
@@ -73,10 +76,13 @@ func (s *state) encode() []byte {
 	} else if buffer = s.writeBacks.appendTo(buffer); endsAtWriteBacks {
 		return buffer
 	}
-	if buffer = s.operations.AppendTo(buffer); s.timeline.isEmpty() {
+	if buffer = s.operations.AppendTo(buffer); endsAtOperations {
 		return buffer
 	}
-	return s.timeline.appendTo(buffer)
+	if buffer = s.timeline.appendTo(buffer); s.recoveryGeneration == 0 {
+		return buffer
+	}
+	return wire.AppendUvarints(buffer, s.recoveryGeneration)
 }
 
 // decodeState is the inverse of encode. Empty data gives the state of a new shard.
@@ -123,6 +129,9 @@ func decodeState(data []byte) (state, error) {
 	}
 	if decoder.Len() > 0 && s.version >= wire.FormatVersion4 {
 		s.timeline = readTimeline(&decoder)
+	}
+	if decoder.Len() > 0 && s.version >= wire.FormatVersion4 {
+		s.recoveryGeneration = decoder.ReadUvarint()
 	}
 	if err := decoder.Err(); err != nil {
 		return s, fmt.Errorf("%w: shard state: %w", history.ErrCorrupt, err)

@@ -67,6 +67,7 @@ var faultKinds = []faultKind{
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},
 	{name: "remove_node", inject: func(f *injection) error { return f.removeNode(false) }, needsSettling: true},
 	{name: "replace_node", inject: func(f *injection) error { return f.removeNode(true) }, needsSettling: true},
+	{name: "lost_quorum", inject: (*injection).loseQuorum, needsSettling: true},
 	{name: "overlap", inject: (*injection).overlapNetworkFault, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_repair", inject: (*injection).cutPowerDuringRepair, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_move", inject: (*injection).cutPowerDuringMove, needsHooks: true, needsWrites: true, needsSettling: true},

@@ -12,8 +12,8 @@ const (
 	pollAllTicks = 4
 	// repollTicks is the time without a leader after which a replica that is catching up polls again. It covers several elections.
 	repollTicks = 15 * pollAllTicks
-	// wallClockTermMs converts the wall clock to a term, which fits the 40 bits of a doorbell's epoch for 3,000 years.
-	wallClockTermMs = 100
+	// WallClockTermMs converts the wall clock to a term, which fits the 40 bits of a doorbell's epoch for 3,000 years.
+	WallClockTermMs = 100
 )
 
 // Machine is the recovery state of one replica. It is not safe for concurrent use.
@@ -122,7 +122,7 @@ func (m *Machine[ID]) handleConfirmation(confirmation Confirmation, view View[ID
 		m.record.State = Confirmed
 		// No peer knows the terms that a sole voter has forgotten. Terms rise more slowly than the wall clock.
 		if view.CanContinueAlone {
-			m.round.highestTerm = max(m.round.highestTerm, uint64(max(confirmation.WallTime.UnixMilli(), 0))/wallClockTermMs)
+			m.round.highestTerm = max(m.round.highestTerm, uint64(max(confirmation.WallTime.UnixMilli(), 0))/WallClockTermMs)
 		}
 		m.finishRoundIfAnswered(view, output)
 	case CatchingUp, Repolling:
