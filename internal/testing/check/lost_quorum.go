@@ -96,7 +96,7 @@ func (f *injection) recoverCluster(request *rootdiffv1.RecoverRequest, survivors
 	f.sleepBetween(0, 500*time.Millisecond)
 	f.addDetail("interrupted on node%d", victim+1)
 	err = f.startNodes(victim)
-	<-result
+	f.addDetail("first attempt: %v", <-result)
 	return errors.Join(err, retryUntilSuccess(f.ctx, recoveryTimeout, callRecover))
 }
 
