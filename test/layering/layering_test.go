@@ -37,7 +37,7 @@ var nodeLayers = [][]string{
 	{"internal/replication/multiraft/election"},
 	{"internal/replication/multiraft/timing"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
-	{"internal/protocol/bulkencode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
+	{"internal/protocol/bulkencode", "internal/base/symbolcode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

@@ -83,9 +83,11 @@ type indexSource struct {
 	readRecord func(tree.Locator, []byte) error
 	// prefetchRecord, unless nil, starts a read.
 	prefetchRecord func(address uint64)
-	number         uint32
-	start, end     uint32
-	keyRange       tree.Range
+	// prefetchValue, unless nil, receives each last version well before the merge reaches it.
+	prefetchValue func(address uint64, byteCount int)
+	number        uint32
+	start, end    uint32
+	keyRange      tree.Range
 
 	fences    wire.Decoder // of the unread groups
 	unread    extent       // the unread groups
@@ -164,6 +166,9 @@ func (s *indexSource) decodeEntry() (found bool, err error) {
 	s.before, s.lastVersion, s.earlierVersions = decodeValueRef(&s.group, s.number), decodeVersion(&s.group, s.number), s.group.ReadBytes()
 	if s.group.Err() != nil {
 		return false, s.makeDecodeError()
+	}
+	if value := &s.lastVersion.value; s.prefetchValue != nil {
+		s.prefetchValue(uint64(value.locator), int(value.size))
 	}
 	s.hasEntry = true
 	return true, nil

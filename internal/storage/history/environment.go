@@ -73,6 +73,8 @@ type Environment struct {
 	cache  *otter.Cache[cacheKey, cacheEntry]
 	blocks *blockCache
 
+	symbolTables symbolTables
+
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
 	sealedBytes atomic.Int64
 	// mergeBacklogBytes is the sum of Store.mergeBacklogBytes.

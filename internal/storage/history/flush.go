@@ -99,7 +99,10 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 	defer func() { <-environment.flushSlots }()
 	for number := s.view.Load().getDurableNumber() + 1; number <= lastNumber; number++ {
 		table := s.view.Load().getMemtable(number)
-		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, table.writeSegment)
+		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, func(writer *segment.Writer, description *metadata) error {
+			writer.SetSymbolTable(s.selectSymbolTable(table))
+			return table.writeSegment(writer, description)
+		})
 		if err != nil {
 			return fmt.Errorf("flush segment %d: %w", number, err)
 		}
@@ -123,7 +126,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 
 // writeSegment writes the records and sections of a sealed memtable, and enters them in description.
 func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) error {
-	writer.WriteBuffer(uint64(makeLocator(m.Number, 0)), &m.records)
+	writer.WriteBuffer(uint64(makeLocator(m.Number, 0)), &m.records, m.listValues())
 	offset := m.records.Len()
 	writeSection := func(data []byte) extent {
 		writer.WriteAt(uint64(makeLocator(m.Number, offset)), data)

@@ -94,6 +94,7 @@ func (p *plan) addSegmentVersions(r *reader, start point, end int) error {
 		return nil
 	}
 	index, err := p.makeIndexSource(r, start.number, start.ordinal, end)
+	index.prefetchValue = r.blocks.PrefetchRetained
 	p.sources = append(p.sources, &indexVersions{index, generations})
 	return err
 }

@@ -45,6 +45,9 @@ type merge struct {
 // mergeCheckKeys is the number of keys between two checks for a failed write and for Close.
 const mergeCheckKeys = 256
 
+// snapshotBatchKeys is the number of values whose cache misses overlap in a rebuildBase.
+const snapshotBatchKeys = 64
+
 // mergeSliceDuration is the work between two calls of Config.Yield.
 const mergeSliceDuration = 10 * time.Millisecond
 
@@ -97,9 +100,10 @@ func (s *Store) runMerge(current *view, task merge) error {
 func (j *mergeJob) writeOutputs() (outputs []*runFile, err error) {
 	store := j.reader.store
 	var unfinished []*runWriter
+	table := j.readSymbolTable()
 	for _, description := range j.describeOutputs() {
 		var writer *runWriter
-		writer, err = store.createRunWriter(description)
+		writer, err = store.createRunWriter(description, table)
 		if err != nil {
 			break
 		}
@@ -273,19 +277,36 @@ func (j *mergeJob) copySnapshot() error {
 	if err == nil {
 		err = j.plan.seek(tree.Range{})
 	}
-	var key []byte
-	for keyCount := 1; err == nil && j.plan.hasNext(); keyCount++ {
-		var next change
-		key = key[:0]
-		next, err = j.plan.next(&key)
-		if err == nil && next.after.isPresent() {
-			err = j.base.addKey(j.reader, next.key, []keyVersion{{value: next.after, depth: next.depth}})
+	var keys []byte
+	batch := make([]change, 0, snapshotBatchKeys)
+	for err == nil && j.plan.hasNext() {
+		keys, batch = keys[:0], batch[:0]
+		for err == nil && j.plan.hasNext() && len(batch) < cap(batch) {
+			var next change
+			next, err = j.plan.next(&keys)
+			batch = append(batch, next)
 		}
-		if err == nil && keyCount%mergeCheckKeys == 0 {
-			err = j.checkProgress()
+		if err == nil {
+			err = j.copyLiveKeys(batch)
 		}
 	}
 	return err
+}
+
+func (j *mergeJob) copyLiveKeys(batch []change) error {
+	for index := range batch {
+		if value := &batch[index].after; value.runNumber == 0 {
+			j.reader.blocks.PrefetchRetained(uint64(value.locator), int(value.size))
+		}
+	}
+	for index := range batch {
+		if next := &batch[index]; next.after.isPresent() {
+			if err := j.base.addKey(j.reader, next.key, []keyVersion{{value: next.after, depth: next.depth}}); err != nil {
+				return err
+			}
+		}
+	}
+	return j.checkProgress()
 }
 
 func (j *mergeJob) checkProgress() error {

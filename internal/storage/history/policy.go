@@ -38,6 +38,9 @@ type policy struct {
 	// The minimums bound the number of files. All three are scaled by the same random factor.
 	maxChangesPerKey, minIntervalChanges, minMemtableAgeMs uint64
 
+	// minCodedBytes is the size of the values from which a segment repays a symbol table.
+	minCodedBytes int
+
 	// catalogBatchFiles is the number of files that the catalog gains at once.
 	catalogBatchFiles int
 
@@ -92,6 +95,7 @@ var defaultPolicy = policy{
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
+	minCodedBytes:           failpoint.SelectLimit(64<<10, 1<<10),
 	catalogBatchFiles:       8,
 	segmentBatchFiles:       failpoint.SelectLimit(24, 2),
 	segmentBatchBytes:       32 << 20,

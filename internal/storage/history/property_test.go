@@ -12,14 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-var propertySeedCount = flag.Int("property.seeds", 9, "number of seeds of TestEveryDiffEqualsModel")
+var propertySeedCount = flag.Int("property.seeds", 13, "number of seeds of TestEveryDiffEqualsModel")
 
 // TestEveryDiffEqualsModel runs random histories with flushes, checkpoints, crashes, expiry,
 // merges, holds, compaction and transfers, and compares every read with a brute-force model. A third of
-// the stores start in format 2, a third migrate to it, and a third stay in format 1.
+// the stores start in format 2, a third migrate to it, and a third stay in format 1. From seed 9 on, the values suit a
+// symbol table, and change in kind halfway.
 func TestEveryDiffEqualsModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*propertySeedCount) {
@@ -38,7 +40,12 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			h := newHarness(t, seed, config, limits)
 			h.pauseMerges(true)
 			var compactionCount, mergeCount uint64
+			tables := map[*symbolcode.Table]bool{}
 			for step := range 500 {
+				if seed >= 9 {
+					h.valueFormat = []string{`{"id":%d,"weight_g":%d,"depot":%d,"charge":%d}`, "SCAN %X AT %X BY %X FOR %X"}[step/250]
+					tables[h.store.symbolTable.table] = true
+				}
 				if step == migrationStep {
 					h.pauseMerges(false)
 				}
@@ -50,6 +57,7 @@ func TestEveryDiffEqualsModel(t *testing.T) {
 			}
 			h.checkRetainedRoots()
 			require.NotZero(t, compactionCount)
+			require.Equal(t, seed >= 9, len(tables) > 2)
 			require.Equal(t, migrationStep < 500, mergeCount > 0)
 		})
 	}

@@ -90,12 +90,21 @@ func (r *reader) readRecord(locator tree.Locator, destination []byte) error {
 	if r.copyFromMemory(locator, destination) {
 		return nil
 	}
+	source, err := r.locateRecord(locator)
+	if err != nil {
+		return err
+	}
+	return source.Read(destination)
+}
+
+// locateRecord requires a record of a durable segment.
+func (r *reader) locateRecord(locator tree.Locator) (segment.Location, error) {
 	number, _ := splitLocator(locator)
 	index := r.view.findFileIndex(number)
 	if index == len(r.view.files) {
-		return fmt.Errorf("%w: locator %#x is past the last segment %d", ErrCorrupt, locator, r.view.getDurableNumber())
+		return segment.Location{}, fmt.Errorf("%w: locator %#x is past the last segment %d", ErrCorrupt, locator, r.view.getDurableNumber())
 	}
-	return r.blocks.ReadAt(r.view.files[index].File, uint64(locator), destination)
+	return r.blocks.Locate(r.view.files[index].File, uint64(locator)), nil
 }
 
 // readTemporary returns a record that is valid until the next call.

@@ -47,7 +47,7 @@ const (
 // getStreamFormat selects small blocks for the streams that point reads use, and the best compression for
 // those that are written once and kept for the retention period.
 func (k runKind) getStreamFormat(id uint8) segment.StreamFormat {
-	format := segment.StreamFormat{ID: id, BlockBytes: 4 << 10}
+	format := segment.StreamFormat{ID: id, BlockBytes: 4 << 10, HasValues: id == primaryStream || id == earlierStream}
 	switch {
 	case id == rootStream:
 	case id == earlierStream || id == versionStream || k == undoRun && id == primaryStream:

@@ -218,28 +218,38 @@ func (r *reader) isInRun(value valueRef) bool {
 
 // readStoredValue fills destination with key's value, wherever it is stored.
 func (r *reader) readStoredValue(key []byte, value valueRef, destination []byte) error {
-	switch {
-	case len(destination) == 0:
+	if len(destination) == 0 || !r.isInRun(value) && r.copyFromMemory(value.locator, destination) {
 		return nil
+	}
+	source, err := r.locateValue(key, value)
+	if err != nil {
+		return err
+	}
+	return source.Read(destination)
+}
+
+// locateValue returns where a file stores key's value.
+func (r *reader) locateValue(key []byte, value valueRef) (segment.Location, error) {
+	switch {
 	case !r.isInRun(value):
-		return r.readRecord(value.locator, destination)
+		return r.locateRecord(value.locator)
 	case value.runNumber == 0:
 		// A later segment or the tree refers to the value, so it was the key's last one in its run.
 		number, _ := splitLocator(value.locator)
-		return r.searchValue(r.view.findLiveRunIndex(number), key, value, destination)
+		return r.searchValue(r.view.findLiveRunIndex(number), key, value)
 	case value.locator == searchLocator:
-		return r.searchValue(int(value.runNumber)-1, key, value, destination)
+		return r.searchValue(int(value.runNumber)-1, key, value)
 	}
 	stream := &r.getRunReader(int(value.runNumber) - 1).streams[value.locator>>streamLocatorShift]
-	return stream.ReadAt(uint64(value.locator)&(1<<streamLocatorShift-1), destination)
+	return stream.Locate(uint64(value.locator) & (1<<streamLocatorShift - 1)), nil
 }
 
-// searchValue reads the primary value of the first run that has key, from the given one toward the base.
-func (r *reader) searchValue(index int, key []byte, expected valueRef, destination []byte) error {
+// searchValue finds the primary value of the first run that has key, from the given one toward the base.
+func (r *reader) searchValue(index int, key []byte, expected valueRef) (none segment.Location, _ error) {
 	for baseIndex := r.view.getBaseIndex(); index >= 0; {
 		run := r.getRunReader(index)
 		if err := r.loadFences(run); err != nil {
-			return err
+			return none, err
 		}
 		cursor := &run.lookup
 		if bytes.Compare(key, run.soughtKey) < 0 {
@@ -247,14 +257,14 @@ func (r *reader) searchValue(index int, key []byte, expected valueRef, destinati
 		}
 		run.soughtKey = append(run.soughtKey[:0], key...)
 		if err := cursor.seekForward(key); err != nil {
-			return err
+			return none, err
 		}
 		if cursor.isValid && bytes.Equal(cursor.key, key) {
 			if actual := cursor.getPrimaryState(); actual.size != expected.size || actual.fingerprint != expected.fingerprint {
-				return fmt.Errorf("%w: %s: expected a value of %d bytes with fingerprint %#x, actual %d and %#x",
+				return none, fmt.Errorf("%w: %s: expected a value of %d bytes with fingerprint %#x, actual %d and %#x",
 					ErrCorrupt, run.file.GetPath(), expected.size, expected.fingerprint, actual.size, actual.fingerprint)
 			}
-			return run.streams[primaryStream].ReadAt(cursor.primary.offset, destination)
+			return run.streams[primaryStream].Locate(cursor.primary.offset), nil
 		}
 		switch {
 		case index < baseIndex:
@@ -265,7 +275,7 @@ func (r *reader) searchValue(index int, key []byte, expected valueRef, destinati
 			index = -1
 		}
 	}
-	return fmt.Errorf("%w: no run has a value of %d bytes with fingerprint %#x", ErrCorrupt, expected.size, expected.fingerprint)
+	return none, fmt.Errorf("%w: no run has a value of %d bytes with fingerprint %#x", ErrCorrupt, expected.size, expected.fingerprint)
 }
 
 // readRoot returns one of the run's root records.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
@@ -29,12 +30,13 @@ type runWriter struct {
 	group, previousKey, buffer []byte
 }
 
-func (s *Store) createRunWriter(description runMetadata) (*runWriter, error) {
+func (s *Store) createRunWriter(description runMetadata, table *symbolcode.Table) (*runWriter, error) {
 	description.Version = runFormatVersion
 	output, err := s.createPendingFile(description.getFileName())
 	if err != nil {
 		return nil, err
 	}
+	output.writer.SetSymbolTable(table)
 	w := &runWriter{output: output, description: description, groupBytes: description.Kind.getStreamFormat(keyStream).BlockBytes}
 	for id := uint8(keyStream); id < streamCount; id++ {
 		w.streams[id] = output.writer.AddStream(description.Kind.getStreamFormat(id))
@@ -119,7 +121,14 @@ func (w *runWriter) addVersions(r *reader, key []byte, states []keyVersion) erro
 }
 
 func (w *runWriter) copyValue(r *reader, key []byte, value valueRef, streamID int) error {
-	return w.streams[streamID].AppendFilled(int(value.size), func(destination []byte) error { return r.readStoredValue(key, value, destination) })
+	if value.size == 0 {
+		return nil
+	}
+	source, err := r.locateValue(key, value)
+	if err != nil {
+		return err
+	}
+	return w.streams[streamID].AppendCopy(source, int(value.size))
 }
 
 func (w *runWriter) finishGroup() {

@@ -63,7 +63,8 @@ type Store struct {
 
 	minOverdueBytes *int64 // belongs to measureMergeBacklog; nil before its first result
 
-	catalogEnd  catalogEnd // belongs to the running flush
+	catalogEnd  catalogEnd   // belongs to the running flush
+	symbolTable trainedTable // belongs to the running flush
 	maintenance maintenanceState
 	background  sync.WaitGroup
 }

@@ -37,7 +37,7 @@ var smallPolicy = func() policy {
 	small.segmentBatchFiles, small.minBaseMergeBytes, small.maxMergedFiles = 2, 32<<10, 8
 	small.maxIndexedSegments, small.segmentBatchSpread, small.maxCachedDiffKeys = 4, 0, 300
 	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
-	small.catalogBatchFiles = 4
+	small.catalogBatchFiles, small.minCodedBytes = 4, 1<<10
 	return small
 }()
 
@@ -68,6 +68,8 @@ type harness struct {
 	holds        []Hold
 	// areMergesPaused keeps the store without runs, as in format 1.
 	areMergesPaused bool
+	// valueFormat, unless empty, formats four random numbers as most values.
+	valueFormat string
 }
 
 func newHarness(t testing.TB, seed uint64, config Config, limits policy) *harness {
@@ -144,6 +146,10 @@ func (h *harness) drawKey() string {
 // drawValue often repeats a value, so keys revert and writes change nothing.
 func (h *harness) drawValue() string {
 	switch choice := h.random.IntN(100); {
+	case h.valueFormat != "" && choice >= 10 && choice < 99:
+		return fmt.Sprintf(h.valueFormat, h.random.Uint64(), h.random.Uint64(), h.random.Uint32(), h.random.Uint64()>>choice)
+	case h.valueFormat != "" && choice == 99:
+		return strings.Repeat(h.valueFormat, h.random.IntN(100))
 	case choice < 40:
 		return []string{"", "in transit", "in customs"}[choice%3]
 	case choice < 99:

@@ -50,6 +50,10 @@ func (v *view) getMemtable(number uint32) *memtable {
 
 // findFileIndex returns the index of the file that covers number, or len(v.files).
 func (v *view) findFileIndex(number uint32) int {
+	// Each of the newest files holds one segment.
+	if index := len(v.files) - 1 - int(v.getDurableNumber()-number); number <= v.getDurableNumber() && index >= 0 && v.files[index].End.Number == number {
+		return index
+	}
 	index, _ := slices.BinarySearchFunc(v.files, number, func(file *segmentFile, number uint32) int {
 		return cmp.Compare(file.End.Number, number)
 	})

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 )
 
 const (
@@ -31,9 +32,10 @@ type FileCache struct {
 	maxTableBytes int64
 	bytesRead     atomic.Uint64
 
-	mutex      sync.Mutex
-	openFiles  list.List // of *File
-	tableBytes int64
+	mutex        sync.Mutex
+	openFiles    list.List // of *File
+	tableBytes   int64
+	symbolTables map[string]*symbolcode.Table // by encoding
 }
 
 // NewFileCache returns a cache whose limits are exceeded only by files that are being read.
@@ -84,6 +86,7 @@ type File struct {
 	path             string
 	metadataChecksum uint32
 	isReferenced     atomic.Bool
+	symbolTable      atomic.Pointer[symbolcode.Table] // nil before its first use
 
 	mutex    sync.RWMutex // held for reading during each read of handle
 	handle   vfs.File     // nil while evicted

@@ -1,14 +1,9 @@
 package segment
 
-import "fmt"
-
 const (
 	readerSlotBits  = 7
 	readerSlotCount = 1 << readerSlotBits
 )
-
-// Block is a decoded block.
-type Block = [BlockBytes]byte
 
 // BlockCache holds immutable blocks. It is safe for concurrent use.
 type BlockCache interface {
@@ -30,24 +25,30 @@ type Reader struct {
 	// Shared, unless nil, supplies the blocks of other Readers, and receives those that a second Reader decodes.
 	Shared BlockCache
 
-	slots       [readerSlotCount]readerSlot
-	retained    map[uint64]retainedChunk // nil before RetainBlocks
-	storedChunk []byte
-	// lastShared is the last block from Shared.
-	lastShared readerSlot
-	stored     [maxStoredBlockBytes]byte
+	slots         [readerSlotCount]readerSlot
+	retained      map[uint64]*retainedChunk // nil before RetainBlocks
+	retainedBytes int
+	// lastShared is the last block from Shared, and lastSharedID its identity.
+	lastShared   *Block
+	lastSharedID blockID
+}
+
+// blockID has no file if it names no block.
+type blockID struct {
+	file   *File
+	number uint64
 }
 
 type readerSlot struct {
-	file   *File // nil if the slot is empty
-	number uint64
-	block  *Block
+	blockID
+	block  Block
+	stored *[maxStoredBlockBytes]byte
 }
 
 // Reset empties the cache and keeps its memory.
 func (r *Reader) Reset() {
 	r.releaseRetainedChunks()
-	r.Shared, r.lastShared = nil, readerSlot{}
+	r.Shared, r.lastShared, r.lastSharedID = nil, nil, blockID{}
 	if r.BytesRead == 0 {
 		return
 	}
@@ -59,15 +60,7 @@ func (r *Reader) Reset() {
 
 // ReadAt fills destination from address in file.
 func (r *Reader) ReadAt(file *File, address uint64, destination []byte) error {
-	for len(destination) > 0 {
-		block, err := r.getBlock(file, address/BlockBytes)
-		if err != nil {
-			return fmt.Errorf("read %s: %w", file.path, err)
-		}
-		count := copy(destination, block[address%BlockBytes:])
-		address, destination = address+uint64(count), destination[count:]
-	}
-	return nil
+	return r.Locate(file, address).Read(destination)
 }
 
 // Prefetch has the kernel start to read byteCount bytes from address in file, unless Shared has the first.
@@ -78,20 +71,20 @@ func (r *Reader) Prefetch(file *File, address uint64, byteCount int) {
 	}
 }
 
-func (r *Reader) loadBlock(slot *readerSlot, file *File, number uint64) error {
+func (r *Reader) loadBlock(slot *readerSlot, id blockID) error {
 	slot.file = nil
-	stored, err := file.readStoredBlock(number, &r.stored, r.PrefetchReadCount)
+	if slot.stored == nil {
+		slot.stored = new([maxStoredBlockBytes]byte)
+	}
+	stored, err := id.file.readStoredBlock(id.number, slot.stored, r.PrefetchReadCount)
 	if err != nil {
 		return err
 	}
 	r.BytesRead += len(stored)
-	if slot.block == nil {
-		slot.block = new(Block)
-	}
-	if err := decodeFullBlock(slot.block, number, stored); err != nil {
+	if err := slot.block.loadFull(id.file, id.number, stored); err != nil {
 		return err
 	}
-	slot.file, slot.number = file, number
+	slot.blockID = id
 	return nil
 }
 
@@ -101,35 +94,27 @@ func (r *Reader) getBlock(file *File, number uint64) (*Block, error) {
 			return block, nil
 		}
 	}
-	slot := &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
-	if slot.file == file && slot.number == number {
-		return slot.block, nil
+	id, slot := blockID{file, number}, &r.slots[number*0x9e3779b97f4a7c15>>(64-readerSlotBits)]
+	switch id {
+	case slot.blockID:
+		return &slot.block, nil
+	case r.lastSharedID:
+		return r.lastShared, nil
 	}
+	var isRepeated bool
 	if r.Shared != nil {
-		if block, err := r.getSharedBlock(file, number); block != nil || err != nil {
-			return block, err
+		var block *Block
+		if block, isRepeated = r.Shared.GetBlock(file, number); block != nil {
+			r.lastShared, r.lastSharedID = block, id
+			return block, nil
 		}
 	}
-	err := r.loadBlock(slot, file, number)
-	return slot.block, err
-}
-
-// getSharedBlock returns nil for the first use of a block, which spares a single reader the fresh memory.
-func (r *Reader) getSharedBlock(file *File, number uint64) (*Block, error) {
-	slot := &r.lastShared
-	if slot.file == file && slot.number == number {
-		return slot.block, nil
+	if err := r.loadBlock(slot, id); err != nil {
+		return nil, err
 	}
-	block, isRepeated := r.Shared.GetBlock(file, number)
-	if !isRepeated {
-		return nil, nil
+	// The first use of a block shares nothing, which spares a single reader the fresh memory.
+	if isRepeated {
+		r.Shared.SetBlock(file, number, slot.block.clone())
 	}
-	*slot = readerSlot{file, number, block}
-	if block == nil {
-		if err := r.loadBlock(slot, file, number); err != nil {
-			return nil, err
-		}
-		r.Shared.SetBlock(file, number, slot.block)
-	}
-	return slot.block, nil
+	return &slot.block, nil
 }

@@ -42,7 +42,7 @@ func writeFile(t testing.TB, filesystem vfs.FS, path string, records []record) i
 	for _, next := range records {
 		var buffer Buffer
 		buffer.Append(next.data)
-		writer.WriteBuffer(next.address, &buffer)
+		writer.WriteBuffer(next.address, &buffer, nil)
 	}
 	fileBytes, err := writer.Finish([]byte("metadata"))
 	require.NoError(t, err)
@@ -138,7 +138,7 @@ func FuzzDecodeBlock(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, encoding byte) {
 		stored := append(bytes.Clone(payload), encoding)
 		stored = binary.LittleEndian.AppendUint32(stored, computeBlockChecksum(7, stored))
-		if _, err := decodeBlock(nil, 7, stored); err != nil {
+		if err := new(Block).load(nil, 7, stored); err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})

@@ -35,6 +35,9 @@ type StreamFormat struct {
 	BlockBytes int
 	// IsArchival adds entropy coding. With blocks of 32 KiB that saves 30%, and takes twice the CPU to write.
 	IsArchival bool
+	// HasValues makes each Append and AppendCopy a value, which is coded with the Writer's symbol table unless IsArchival.
+	// BlockBytes must then not exceed 32 KiB.
+	HasValues bool
 }
 
 func (f StreamFormat) getBlockNumber(index uint64) uint64 { return uint64(f.ID)<<streamShift | index }
@@ -43,7 +46,8 @@ func (f StreamFormat) getBlockNumber(index uint64) uint64 { return uint64(f.ID)<
 type Stream struct {
 	writer     *Writer
 	format     StreamFormat
-	block      []byte        // not yet compressed
+	block      []byte // not yet compressed
+	coder      blockCoder
 	extent     []byte        // stored blocks that are not yet in the file
 	buffer     *extentBuffer // backs extent, unless that is small
 	lengths    []int         // of the blocks in extent
@@ -66,6 +70,9 @@ func (s *Stream) releaseBuffer() {
 // AddStream adds a stream with a new ID. WriteAt must not be used on the same Writer.
 func (w *Writer) AddStream(format StreamFormat) *Stream {
 	stream := &Stream{writer: w, format: format}
+	if format.HasValues && !format.IsArchival {
+		stream.coder.table = w.coder.table
+	}
 	w.streams = append(w.streams, stream)
 	return stream
 }
@@ -75,29 +82,52 @@ func (s *Stream) Len() uint64 { return s.byteCount }
 
 // Append adds data, which StreamReader.ReadAt finds at the previous Len.
 func (s *Stream) Append(data []byte) {
-	_ = s.AppendFilled(len(data), func(destination []byte) error { // The copy cannot fail.
-		copy(destination, data)
-		return nil
-	})
+	for len(data) > 0 {
+		count := copy(s.extendBlock(len(data)), data)
+		s.coder.addValue(len(s.block)-count, len(s.block))
+		s.storeFullBlock()
+		data = data[count:]
+	}
 }
 
-// AppendFilled is Append for byteCount bytes that fill supplies. It saves a copy.
-func (s *Stream) AppendFilled(byteCount int, fill func(destination []byte) error) error {
-	start := len(s.block)
-	s.block = slices.Grow(s.block, byteCount)[:start+byteCount]
-	if err := fill(s.block[start:]); err != nil {
-		s.block = s.block[:start]
-		return err
-	}
-	s.byteCount += uint64(byteCount)
-	if len(s.block) >= s.format.BlockBytes {
-		rest := s.block
-		for ; len(rest) >= s.format.BlockBytes; rest = rest[s.format.BlockBytes:] {
-			s.storeBlock(rest[:s.format.BlockBytes])
+// AppendCopy is Append for byteCount bytes at source. If they are one piece with the Writer's symbol table, and fit in the
+// current block, it copies their code. After an error the file must be abandoned.
+func (s *Stream) AppendCopy(source Location, byteCount int) error {
+	if s.coder.table != nil && byteCount >= minPieceBytes && byteCount <= s.format.BlockBytes-len(s.block) {
+		block, offset, err := source.getBlock()
+		if err == nil && s.coder.acceptsCodes(block.table) {
+			if found := block.findPiece(offset); found.start == offset && found.length == byteCount {
+				s.coder.addCode(len(s.extendBlock(byteCount)), found.code)
+				s.storeFullBlock()
+				return nil
+			}
 		}
-		s.block = append(s.block[:0], rest...)
+	}
+	for byteCount > 0 {
+		contents := s.extendBlock(byteCount)
+		if err := source.Read(contents); err != nil {
+			return err
+		}
+		s.coder.addValue(len(s.block)-len(contents), len(s.block))
+		s.storeFullBlock()
+		source.offset, byteCount = source.offset+uint64(len(contents)), byteCount-len(contents)
 	}
 	return nil
+}
+
+// extendBlock returns up to byteCount further bytes of the current block.
+func (s *Stream) extendBlock(byteCount int) []byte {
+	start := len(s.block)
+	byteCount = min(byteCount, s.format.BlockBytes-start)
+	s.block, s.byteCount = slices.Grow(s.block, byteCount)[:start+byteCount], s.byteCount+uint64(byteCount)
+	return s.block[start:]
+}
+
+func (s *Stream) storeFullBlock() {
+	if len(s.block) == s.format.BlockBytes {
+		s.storeBlock(s.block)
+		s.block = s.block[:0]
+	}
 }
 
 // AppendBlock adds one block of 1 to MaxStreamBlockBytes bytes, for StreamReader.ReadBlock.
@@ -112,7 +142,7 @@ func (s *Stream) storeBlock(block []byte) {
 		s.buffer = extentPool.Get().(*extentBuffer)
 		s.extent = append(s.buffer[:0], s.extent...)
 	}
-	s.extent = appendBlock(s.extent, s.format.getBlockNumber(s.blockCount), block, s.format.IsArchival)
+	s.extent = s.coder.appendBlock(s.extent, s.format.getBlockNumber(s.blockCount), block, s.format.IsArchival)
 	s.lengths = append(s.lengths, len(s.extent)-start)
 	s.blockCount++
 	if len(s.extent) >= extentBytes {
@@ -155,9 +185,9 @@ type StreamReader struct {
 	format StreamFormat
 	usage  *StreamUsage
 
-	block      []byte // nil, or the contents of block blockIndex
+	hasBlock   bool // block is that with blockIndex
+	block      Block
 	blockIndex uint64
-	decoded    []byte
 
 	// window holds stored blocks from index windowStart on, which end at the offsets windowEnds.
 	window      []byte
@@ -167,7 +197,7 @@ type StreamReader struct {
 
 // Reset selects a stream and keeps the reader's memory.
 func (r *StreamReader) Reset(file *File, format StreamFormat, usage *StreamUsage) {
-	r.file, r.format, r.usage, r.block, r.windowEnds = file, format, usage, nil, r.windowEnds[:0]
+	r.file, r.format, r.usage, r.hasBlock, r.windowEnds = file, format, usage, false, r.windowEnds[:0]
 }
 
 // Prefetch has the kernel start to read count blocks from index on, unless the reader has the first.
@@ -179,18 +209,21 @@ func (r *StreamReader) Prefetch(index uint64, count int) {
 
 // ReadBlock returns a block that is valid until the next call, and must not be modified.
 func (r *StreamReader) ReadBlock(index uint64) ([]byte, error) {
-	if r.block != nil && r.blockIndex == index {
-		return r.block, nil
+	var err error
+	if !r.hasBlock || r.blockIndex != index {
+		err = r.selectBlock(index)
 	}
-	block, err := r.loadBlock(index)
-	r.block, r.blockIndex = block, index
+	if err == nil && r.block.table != nil {
+		err = fmt.Errorf("%w: block %d of stream %d is coded", ErrCorrupt, index, r.format.ID)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", r.file.path, err)
 	}
-	return block, nil
+	return r.block.data, nil
 }
 
-func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
+func (r *StreamReader) selectBlock(index uint64) (err error) {
+	r.hasBlock, r.blockIndex = false, index
 	number, blockCount := r.format.getBlockNumber(index), uint64(len(r.windowEnds))
 	if index-r.windowStart >= blockCount {
 		maxBytes := 0
@@ -201,7 +234,7 @@ func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
 		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, blockLimit{math.MaxInt, maxBytes}, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
 		if err != nil {
 			r.windowEnds = r.windowEnds[:0]
-			return nil, err
+			return err
 		}
 		r.usage.BytesRead += len(r.window)
 	}
@@ -209,35 +242,21 @@ func (r *StreamReader) loadBlock(index uint64) (block []byte, err error) {
 	if index > r.windowStart {
 		start = r.windowEnds[index-r.windowStart-1]
 	}
-	r.decoded, err = decodeBlock(r.decoded, number, r.window[start:r.windowEnds[index-r.windowStart]])
-	if err != nil {
-		return nil, err
-	}
-	return r.decoded, nil
+	err = r.block.load(r.file, number, r.window[start:r.windowEnds[index-r.windowStart]])
+	r.hasBlock = err == nil
+	return err
 }
 
 // ReadAt fills destination from an offset of a stream that was written with Append.
 func (r *StreamReader) ReadAt(offset uint64, destination []byte) error {
-	for blockBytes := uint64(r.format.BlockBytes); len(destination) > 0; {
-		block, err := r.ReadBlock(offset / blockBytes)
-		if err != nil {
-			return err
-		}
-		start := offset % blockBytes
-		if start >= uint64(len(block)) {
-			return fmt.Errorf("read %s: %w: offset %d is past the end of stream %d", r.file.path, ErrCorrupt, offset, r.format.ID)
-		}
-		count := copy(destination, block[start:])
-		offset, destination = offset+uint64(count), destination[count:]
-	}
-	return nil
+	return r.Locate(offset).Read(destination)
 }
 
 // blockLimit bounds one read of consecutive blocks.
 type blockLimit struct{ blockCount, storedBytes int }
 
 // readStoredBlocks reads one block and those that follow it in its extent, up to limit. It
-// appends the end offset of each to ends.
+// appends them to buffer, and the end offset of each to ends.
 func (f *File) readStoredBlocks(number uint64, limit blockLimit, isScan bool, buffer []byte, ends []int) ([]byte, []int, error) {
 	if err := f.acquire(); err != nil {
 		return buffer, ends, err
@@ -255,11 +274,12 @@ func (f *File) readStoredBlocks(number uint64, limit blockLimit, isScan bool, bu
 		if index > first && (byteCount > limit.storedBytes || index-first >= limit.blockCount) {
 			break
 		}
-		ends = append(ends, byteCount)
+		ends = append(ends, len(buffer)+byteCount)
 	}
-	buffer = slices.Grow(buffer, ends[len(ends)-1])[:ends[len(ends)-1]]
-	f.cache.bytesRead.Add(uint64(len(buffer)))
-	return buffer, ends, readExactly(f.handle, buffer, f.table.getOffset(first))
+	start, end := len(buffer), ends[len(ends)-1]
+	buffer = slices.Grow(buffer, end-start)[:end]
+	f.cache.bytesRead.Add(uint64(end - start))
+	return buffer, ends, readExactly(f.handle, buffer[start:], f.table.getOffset(first))
 }
 
 // prefetchExtents has the kernel read the extent of a stored block, and the next ones of its stream. The caller

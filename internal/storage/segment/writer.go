@@ -5,9 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 )
 
 const writeBatchBytes = 256 << 10
@@ -22,13 +26,14 @@ type Writer struct {
 	nextAddress    uint64
 	buffer         *outputBuffer // backs output
 	output, table  []byte
+	coder          blockCoder
 	streams        []*Stream
 	fileBytes      int64
 	err            error
 }
 
 // outputBuffer holds a batch and the block that completes it.
-type outputBuffer [writeBatchBytes + 2*maxStoredBlockBytes]byte
+type outputBuffer [writeBatchBytes + 4*maxStoredBlockBytes]byte
 
 var outputPool = sync.Pool{New: func() any { return new(outputBuffer) }}
 
@@ -37,6 +42,10 @@ func NewWriter(file vfs.File) *Writer {
 	buffer := outputPool.Get().(*outputBuffer)
 	return &Writer{file: file, buffer: buffer, output: buffer[:0]}
 }
+
+// SetSymbolTable selects the table with which values are coded. It must precede the first write and AddStream.
+// Without one, every block is compressed as a whole.
+func (w *Writer) SetSymbolTable(table *symbolcode.Table) { w.coder.table = table }
 
 // WriteAt stores data at address, which must not precede the end of the previous write.
 func (w *Writer) WriteAt(address uint64, data []byte) {
@@ -59,11 +68,31 @@ func (w *Writer) WriteAt(address uint64, data []byte) {
 	w.nextAddress = address
 }
 
-// WriteBuffer stores the contents of buffer at address.
-func (w *Writer) WriteBuffer(address uint64, buffer *Buffer) {
-	for index, chunk := range buffer.chunks {
-		offset := index * chunkBytes
-		w.WriteAt(address+uint64(offset), chunk[:min(chunkBytes, buffer.length-offset)])
+// WriteBuffer stores the contents of buffer at address. values yields the ascending offsets and the lengths of the values
+// among them. It must be nil unless address starts a block.
+func (w *Writer) WriteBuffer(address uint64, buffer *Buffer, values iter.Seq2[int, int]) {
+	writtenBytes := 0
+	writeBlock := func() {
+		end := min(writtenBytes+BlockBytes, buffer.length)
+		if end+BlockBytes <= buffer.length {
+			prefetch.ReadSlice(buffer.chunks[end/chunkBytes][end%chunkBytes:][:BlockBytes])
+		}
+		w.WriteAt(address+uint64(writtenBytes), buffer.chunks[writtenBytes/chunkBytes][writtenBytes%chunkBytes:][:end-writtenBytes])
+		writtenBytes = end
+	}
+	if values != nil && w.coder.table != nil {
+		w.finishBlock()
+		for start, length := range values {
+			for end := start + length; start < end; start = writtenBytes + BlockBytes {
+				for start >= writtenBytes+BlockBytes {
+					writeBlock()
+				}
+				w.coder.addValue(start-writtenBytes, min(end-writtenBytes, BlockBytes))
+			}
+		}
+	}
+	for writtenBytes < buffer.length {
+		writeBlock()
 	}
 }
 
@@ -76,8 +105,11 @@ func (w *Writer) finishBlock() {
 }
 
 func (w *Writer) storeBlock(block []byte) {
+	if w.err != nil {
+		return
+	}
 	start := len(w.output)
-	w.output = appendBlock(w.output, w.blockNumber, block, false)
+	w.output = w.coder.appendBlock(w.output, w.blockNumber, block, false)
 	w.table = binary.AppendUvarint(w.table, w.blockNumber-w.previousNumber)
 	w.table = binary.AppendUvarint(w.table, uint64(len(w.output)-start))
 	w.previousNumber = w.blockNumber
@@ -117,10 +149,14 @@ func (w *Writer) Abandon() error {
 // Finish appends the block table and metadata, syncs and closes the file, and returns its size.
 func (w *Writer) Finish(metadata []byte) (fileBytes int64, err error) {
 	w.finishBlock()
-	version := uint32(addressFormatVersion)
+	version, hasCodedBlocks := uint32(addressFormatVersion), w.coder.hasCodedBlocks
 	for _, stream := range w.streams {
 		stream.writeRemainder()
-		version = streamFormatVersion
+		version, hasCodedBlocks = streamFormatVersion, hasCodedBlocks || stream.coder.hasCodedBlocks
+	}
+	if hasCodedBlocks {
+		w.blockNumber = symbolTableBlockNumber
+		w.storeBlock(w.coder.table.AppendEncoded(nil))
 	}
 	w.output = append(w.output, w.table...)
 	metadataStart := len(w.output)

@@ -1,0 +1,59 @@
+package segment
+
+import "fmt"
+
+// Location is an offset in a file or stream, and the reader through which to read from it.
+type Location struct {
+	reader *Reader       // or else
+	stream *StreamReader // is set
+	file   *File
+	offset uint64
+}
+
+// Locate returns the Location of address in file.
+func (r *Reader) Locate(file *File, address uint64) Location {
+	return Location{reader: r, file: file, offset: address}
+}
+
+// Locate returns the Location of an offset of a stream that was not written with AppendBlock.
+func (r *StreamReader) Locate(offset uint64) Location {
+	return Location{stream: r, file: r.file, offset: offset}
+}
+
+// getBlock returns a block that is valid until the next use of the reader, and the offset within it.
+func (l *Location) getBlock() (block *Block, offset int, err error) {
+	if l.reader != nil {
+		block, err = l.reader.getBlock(l.file, l.offset/BlockBytes)
+		return block, int(l.offset % BlockBytes), err
+	}
+	// Most reads continue in the current block, and a division takes as long as the copy of a value.
+	stream, blockBytes := l.stream, uint64(l.stream.format.BlockBytes)
+	if !stream.hasBlock || l.offset-stream.blockIndex*blockBytes >= blockBytes {
+		err = stream.selectBlock(l.offset / blockBytes)
+	}
+	offset = int(l.offset - stream.blockIndex*blockBytes)
+	if err == nil && offset >= stream.block.length {
+		err = fmt.Errorf("%w: offset %d is past the end of stream %d", ErrCorrupt, l.offset, stream.format.ID)
+	}
+	return &stream.block, offset, err
+}
+
+// Read fills destination.
+func (l Location) Read(destination []byte) error {
+	for len(destination) > 0 {
+		count := 0
+		block, offset, err := l.getBlock()
+		switch {
+		case err != nil:
+		case block.table != nil:
+			count, err = block.copyPiece(destination, offset)
+		default:
+			count = copy(destination, block.data[offset:])
+		}
+		if err != nil {
+			return fmt.Errorf("read %s: %w", l.file.path, err)
+		}
+		l.offset, destination = l.offset+uint64(count), destination[count:]
+	}
+	return nil
+}
