@@ -79,7 +79,7 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 		status.Problems = []string{observed.leader.CommitProblem}
 	} else if len(status.CaughtUpNodeIds) <= len(observed.leader.Voters)/2 {
 		status.Problems = []string{"no quorum of current voters"}
-	} else if len(observed.leader.OutgoingVoters) == 1 {
+	} else if len(observed.leader.OutgoingVoters) == 1 && record.Group != multiraft.MetadataGroup { // buildStatus counts the metadata voters.
 		status.Problems = []string{fmt.Sprintf("every quorum still needs node %d", observed.leader.OutgoingVoters[0])}
 	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 && !slices.ContainsFunc(status.NodeIds, isLaggingVoter) {
 		return status
