@@ -11,7 +11,7 @@ const (
 	maxFanout = 64
 	// maxLevel bounds the level of a decoded node. Each level divides the entry count by at least
 	// boundaryRadius + 1, so no tree reaches it.
-	maxLevel    = 14
+	maxLevel    = 13
 	anchorLevel = maxLevel + 1
 )
 

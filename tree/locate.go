@@ -12,7 +12,27 @@ import (
 type Path struct {
 	keysVersion uint64
 	indexes     [maxLevel + 1]uint8 // the entry index on each level
+	rootLevel   uint8
 	isFound     bool
+}
+
+// Rank returns an integer that never descends as the key ascends, among the Paths of one state of a Tree. Sorting
+// by it reads no key. Keys have equal ranks only if they are absent and adjacent, or if the tree has over 10 levels.
+func (p *Path) Rank() uint64 {
+	const indexBits = 6 // An index is less than maxFanout, except that of an absent key in its leaf.
+	var rank uint64
+	shift := 64
+	for level := p.rootLevel; level > 0; level-- {
+		if shift -= indexBits; shift < indexBits+2 {
+			return rank
+		}
+		rank |= uint64(p.indexes[level]) << shift
+	}
+	position := 2 * uint64(p.indexes[0])
+	if p.isFound {
+		position++
+	}
+	return rank | position<<(shift-indexBits-2)
 }
 
 // Lookup is one key of GetBatch, and its result.
@@ -70,7 +90,7 @@ func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
 		for index := range cursors {
 			c, lookup := &cursors[index], &stage[index]
 			if c.node != nil {
-				t.finishLookup(lookup, c)
+				t.finishLookup(lookup, c, root.level)
 				continue
 			}
 			if deferred == nil {
@@ -152,10 +172,11 @@ func searchLeaves(stage []Lookup, cursors []cursor, useCount uint8) {
 	}
 }
 
-func (t *Tree) finishLookup(lookup *Lookup, c *cursor) {
+func (t *Tree) finishLookup(lookup *Lookup, c *cursor, rootLevel uint8) {
 	index, found := c.node.searchRange(lookup.Key, int(c.low), int(c.high))
-	lookup.Found, lookup.Path.isFound, lookup.Path.indexes[0], lookup.Path.keysVersion = found, found, uint8(index), t.keysVersion
-	if found {
+	path := &lookup.Path
+	path.keysVersion, path.indexes[0], path.rootLevel, path.isFound = t.keysVersion, uint8(index), rootLevel, found
+	if lookup.Found = found; found {
 		c.node.readValue(index, &lookup.Value)
 	} else {
 		lookup.Value = Value{}

@@ -11,6 +11,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -33,6 +35,8 @@ const (
 	// maxClassExcess is the number of classes by which a reused block may be too large. Without it the
 	// free lists of a small arena hold a third of its memory.
 	maxClassExcess = 3
+
+	maxPrefetchBytes = 2 << 10
 
 	// An arena is fragmented if its free blocks exceed minFragmentedBytes plus 1/fragmentationDivisor of its used ones.
 	minFragmentedBytes, fragmentationDivisor = 8 << 10, 8
@@ -121,6 +125,8 @@ func (a *Arena) takeBlock(minClass, maxClass int) (block Block, capacity int) {
 	if a.freeLists != nil {
 		for class := minClass; class <= maxClass; class++ {
 			if block = a.freeLists[class]; block != 0 {
+				// The caller is about to fill the block. Its cache misses overlap with that of the link.
+				prefetch.WriteSlice(unsafe.Slice((*byte)(a.GetPointer(block)), min(getClassBytes(class), maxPrefetchBytes)))
 				a.freeLists[class] = *(*Block)(a.GetPointer(block))
 				return block, getClassBytes(class)
 			}

@@ -6,6 +6,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -42,42 +44,64 @@ func (t *keyTable) getKey(index int32) []byte {
 	return t.keys[t.ends[index-1]:t.ends[index]]
 }
 
+func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(keySeed, key)) }
+
 // findSlot returns the slot that holds key, or the free slot in which it belongs.
-func (t *keyTable) findSlot(key []byte) (slot *keySlot, hash uint32) {
-	mask, hash := uint32(len(t.slots)-1), uint32(maphash.Bytes(keySeed, key))
+func (t *keyTable) findSlot(key []byte, hash uint32) *keySlot {
+	mask := uint32(len(t.slots) - 1)
 	for position := hash; ; position++ {
-		slot = &t.slots[position&mask]
+		slot := &t.slots[position&mask]
 		if slot.number == 0 || slot.hash == hash && bytes.Equal(t.getKey(slot.number-1), key) {
-			return slot, hash
+			return slot
 		}
 	}
 }
+
+// prefetchSlot requires a table that has been reserved.
+func (t *keyTable) prefetchSlot(hash uint32) { prefetch.Write(&t.slots[hash&uint32(len(t.slots)-1)]) }
 
 func (t *keyTable) findIndex(key []byte) (index int32, found bool) {
 	if len(t.ends) == 0 {
 		return 0, false
 	}
-	slot, _ := t.findSlot(key)
+	slot := t.findSlot(key, hashKey(key))
 	return slot.number - 1, slot.number > 0
 }
 
 // reserve makes the table large enough for keyCount keys.
 func (t *keyTable) reserve(keyCount int) {
-	if 2*keyCount <= len(t.slots) {
-		return
+	if 2*keyCount > len(t.slots) {
+		t.fillSlots(max(2<<bits.Len(uint(keyCount)), minKeySlots))
 	}
-	slotCount := max(2<<bits.Len(uint(keyCount)), minKeySlots)
+}
+
+func (t *keyTable) fillSlots(slotCount int) {
 	t.slots = slices.Grow(t.slots[:0], slotCount)[:slotCount]
 	clear(t.slots)
 	for index := range int32(len(t.ends)) {
-		slot, hash := t.findSlot(t.getKey(index))
-		*slot = keySlot{hash, index + 1}
+		key := t.getKey(index)
+		hash := hashKey(key)
+		*t.findSlot(key, hash) = keySlot{hash, index + 1}
 	}
+}
+
+// truncate removes the keys from index keyCount on.
+func (t *keyTable) truncate(keyCount int) {
+	t.ends, t.keys = t.ends[:keyCount], t.keys[:0]
+	if keyCount > 0 {
+		t.keys = t.keys[:t.ends[keyCount-1]]
+	}
+	t.fillSlots(len(t.slots))
 }
 
 func (t *keyTable) insert(key []byte) (index int32, isNew bool) {
 	t.reserve(len(t.ends) + 1)
-	slot, hash := t.findSlot(key)
+	return t.insertHashed(key, hashKey(key))
+}
+
+// insertHashed requires that the table has been reserved for key.
+func (t *keyTable) insertHashed(key []byte, hash uint32) (index int32, isNew bool) {
+	slot := t.findSlot(key, hash)
 	isNew = slot.number == 0
 	if isNew {
 		t.keys = append(t.keys, key...)
@@ -88,20 +112,30 @@ func (t *keyTable) insert(key []byte) (index int32, isNew bool) {
 }
 
 // sortIndexes returns the indexes in key order. The result is valid until the next call.
-func (t *keyTable) sortIndexes() []int32 {
-	t.order, t.sorter = t.order[:0], slices.Grow(t.sorter[:0], len(t.ends))[:len(t.ends)]
-	for index := range int32(len(t.ends)) {
-		t.order = append(t.order, index)
+func (t *keyTable) sortIndexes() []int32 { return t.sortIndexesByRank(nil) }
+
+// sortIndexesByRank is sortIndexes, and reads only the keys whose ranks have equal high bytes. The result of
+// getRank, unless it is nil, must never descend as the key ascends.
+func (t *keyTable) sortIndexesByRank(getRank func(index int) uint64) []int32 {
+	count := len(t.ends)
+	t.order, t.sorter = slices.Grow(t.order[:0], count)[:count], slices.Grow(t.sorter[:0], count)[:count]
+	indexMask := t.getIndexMask()
+	for index := range t.sorter {
+		if t.sorter[index] = uint64(index); getRank != nil {
+			t.sorter[index] |= getRank(index) &^ indexMask
+		}
 	}
-	t.sortRun(t.order, t.sorter, 0)
+	t.sortByWords(t.order, t.sorter, 0)
 	return t.order
 }
+
+// getIndexMask returns the whole bytes of an element of sorter that hold its index.
+func (t *keyTable) getIndexMask() uint64 { return 1<<((bits.Len(uint(len(t.ends)))+7)&^7) - 1 }
 
 // sortRun sorts keys that are equal up to offset, when padded with zeros. It sorts their next bytes as
 // integers, which is faster than comparing keys, and then each run in which those are equal.
 func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
-	indexBytes, maxLength := (bits.Len(uint(len(t.ends)))+7)/8, 0
-	indexMask := uint64(1)<<(8*indexBytes) - 1
+	indexMask, maxLength := t.getIndexMask(), 0
 	if len(order) > maxInsertionSortKeys {
 		for position, index := range order {
 			key := t.getKey(index)
@@ -112,6 +146,12 @@ func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
 		slices.SortFunc(order, func(a, b int32) int { return bytes.Compare(t.getKey(a), t.getKey(b)) })
 		return
 	}
+	t.sortByWords(order, sorter, offset+bits.LeadingZeros64(indexMask)/8)
+}
+
+// sortByWords sets order from sorter, and sorts the keys with equal words from nextOffset on.
+func (t *keyTable) sortByWords(order []int32, sorter []uint64, nextOffset int) {
+	indexMask := t.getIndexMask()
 	t.scratch = slices.Grow(t.scratch[:0], len(sorter))[:len(sorter)]
 	sortWords(sorter, t.scratch, ^indexMask)
 	for start, end := 0, 0; start < len(order); start = end {
@@ -119,7 +159,7 @@ func (t *keyTable) sortRun(order []int32, sorter []uint64, offset int) {
 			order[end] = int32(sorter[end] & indexMask)
 		}
 		if end-start > 1 {
-			t.sortRun(order[start:end], sorter[start:end], offset+8-indexBytes)
+			t.sortRun(order[start:end], sorter[start:end], nextOffset)
 		}
 	}
 }

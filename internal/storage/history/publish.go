@@ -3,8 +3,10 @@ package history
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -68,7 +70,7 @@ func (s *Store) publishRoot(previous wire.Root, position wire.Position, clockMs 
 	s.updateView(func(next *view) { next.active = *active })
 
 	s.addReplayWork(len(s.staging.edits))
-	minimumDepth = s.staging.minimumDepth
+	minimumDepth, s.lastStagedKeyCount = s.staging.minimumDepth, min(len(s.staging.writes), maxExpectedKeyCount)
 	s.releaseStaging()
 	return active.Root, minimumDepth, nil
 }
@@ -77,30 +79,43 @@ func (s *Store) publishRoot(previous wire.Root, position wire.Position, clockMs 
 // the edits in key order.
 func (s *Store) recordPendingWrites(list *changeList) {
 	pending, active := s.staging, &s.active
-	pending.edits = pending.edits[:0]
-	for _, index := range pending.keys.sortIndexes() {
-		key, write := pending.keys.getKey(index), &pending.writes[index]
-		if !write.isStaged {
+	prefetch.ReadSlice(pending.keys.ends)
+	order := pending.keys.sortIndexesByRank(func(index int) uint64 {
+		prefetch.Read(&pending.writes[min(index+2*prefetchDistance, len(pending.writes)-1)])
+		return pending.writes[index].path.Rank()
+	})
+	edits := slices.Grow(pending.edits[:0], len(order))
+	for position := -prefetchDistance; position < len(order); position++ {
+		if ahead := position + prefetchDistance; ahead < len(order) {
+			pending.prefetchWrite(order[ahead])
+		}
+		if position < 0 || !pending.writes[order[position]].isStaged {
 			continue
 		}
-		if write.before.Locator != 0 {
+		key, write := pending.keys.getKey(order[position]), &pending.writes[order[position]]
+		if write.before.isPresent() {
 			active.KeyCount--
-			active.LiveBytes -= uint64(len(key)) + uint64(write.before.Size)
+			active.LiveBytes -= uint64(len(key)) + uint64(write.before.size)
 		}
+		if !write.isAbsent || write.before.isPresent() {
+			edits = edits[:len(edits)+1]
+			edit := &edits[len(edits)-1]
+			edit.Key, edit.Value, edit.Delete, edit.Path = key, write.after, write.isAbsent, write.path
+		}
+		after := makeValueRef(write.after)
 		if !write.isAbsent {
-			write.after.Locator = makeLocator(active.Number, active.records.Len())
+			after.locator = makeLocator(active.Number, active.records.Len())
+			edits[len(edits)-1].Value.Locator = after.locator
 			active.records.Append(pending.getValue(write))
 			active.KeyCount++
-			active.LiveBytes += uint64(len(key)) + uint64(write.after.Size)
+			active.LiveBytes += uint64(len(key)) + uint64(after.size)
 		}
-		list.appendChange(key, transition{makeValueRef(write.before), makeValueRef(write.after), write.after.Depth})
-		if !write.isAbsent || write.before.Locator != 0 {
-			pending.edits = append(pending.edits, tree.Edit{Key: key, Value: write.after, Delete: write.isAbsent, Path: write.path})
-		}
+		list.appendChange(key, transition{write.before, after, write.after.Depth})
 		s.interval.changeCount++
-		s.interval.payloadBytes += uint64(len(key)) + uint64(write.after.Size)
-		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.Size)
+		s.interval.payloadBytes += uint64(len(key)) + uint64(after.size)
+		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.size)
 	}
+	pending.edits = edits
 }
 
 // classifyTreeError makes the tree's corruption errors match ErrCorrupt.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -13,6 +14,10 @@ const (
 	maxPooledStagingBytes = 4 << 20
 	// maxLockedLookups bounds the lookups for which Prepare holds the mutex at once.
 	maxLockedLookups = 128
+	// maxExpectedKeyCount bounds the keys for which a staging area is sized in advance.
+	maxExpectedKeyCount = 4096
+	// Publish prefetches up to maxPrefetchedValueBytes of a value, prefetchDistance writes before it copies it.
+	maxPrefetchedValueBytes, prefetchDistance = 512, 6
 )
 
 // stagingArea holds the keys prepared since the last publish, and the last write to each. A store
@@ -31,8 +36,8 @@ var stagingPool = sync.Pool{New: func() any { return new(stagingArea) }}
 
 // pendingWrite is the state of one prepared key.
 type pendingWrite struct {
-	before      tree.Value // as published; Locator is 0 if the key was absent
-	after       tree.Value // equal to before unless isStaged, and then without a Locator
+	before      valueRef   // as published
+	after       tree.Value // as published unless isStaged, and then without a Locator
 	path        tree.Path
 	valueOffset int
 	valueSpace  uint32 // the bytes reserved at valueOffset
@@ -42,6 +47,13 @@ type pendingWrite struct {
 
 func (a *stagingArea) getValue(write *pendingWrite) []byte {
 	return a.values[write.valueOffset:][:write.after.Size]
+}
+
+func (a *stagingArea) prefetchWrite(index int32) {
+	if write := &a.writes[index]; write.isStaged {
+		prefetch.ReadSlice(a.keys.getKey(index))
+		prefetch.ReadSlice(a.values[write.valueOffset:][:min(write.after.Size, maxPrefetchedValueBytes)])
+	}
 }
 
 // getStagedCount requires s.mutex.
@@ -75,9 +87,9 @@ type Write struct {
 
 // preparer holds the temporary state of one Prepare.
 type preparer struct {
-	hasher  tree.ValueHasher
-	lookups []tree.Lookup
-	missing []*Write // parallel to lookups
+	hasher    tree.ValueHasher
+	lookups   []tree.Lookup
+	keyHashes [maxLockedLookups]uint32
 }
 
 var preparerPool = sync.Pool{New: func() any { return new(preparer) }}
@@ -124,31 +136,38 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 		s.releaseStaging()
 		s.staging = stagingPool.Get().(*stagingArea)
 	}
-	area := s.staging
-	p.lookups, p.missing = p.lookups[:0], p.missing[:0]
-	for index := range writes {
-		write := &writes[index]
-		keyIndex, found := area.keys.findIndex(write.Key)
-		write.keyIndex = keyIndex
-		if !found {
-			p.lookups, p.missing = append(p.lookups, tree.Lookup{Key: write.Key}), append(p.missing, write)
-		}
-	}
-	defer clear(p.lookups)
-	defer clear(p.missing)
 	if err := s.checkTreeGrowth(); err != nil {
 		return err
 	}
-	if err := s.tree.GetBatch(p.lookups); err != nil {
+	area := s.staging
+	area.keys.reserve(max(len(area.writes)+len(writes), s.lastStagedKeyCount))
+	// On a leader, other stores have used the CPU cache since the previous entry.
+	for index := range writes {
+		p.keyHashes[index] = hashKey(writes[index].Key)
+		area.keys.prefetchSlot(p.keyHashes[index])
+	}
+	lookups := slices.Grow(p.lookups[:0], len(writes))
+	for index := range writes {
+		write, isNew := &writes[index], false
+		if write.keyIndex, isNew = area.keys.insertHashed(write.Key, p.keyHashes[index]); isNew {
+			lookups = lookups[:len(lookups)+1]
+			lookups[len(lookups)-1].Key = write.Key
+		} else if int(write.keyIndex) < len(area.writes) {
+			prefetch.Write(&area.writes[write.keyIndex])
+		}
+	}
+	p.lookups = lookups
+	defer clear(lookups)
+	if err := s.tree.GetBatch(lookups); err != nil {
+		area.keys.truncate(len(area.writes))
 		return classifyTreeError(err)
 	}
-	for index, write := range p.missing {
-		keyIndex, isNew := area.keys.insert(write.Key)
-		write.keyIndex = keyIndex
-		if isNew {
-			lookup := &p.lookups[index]
-			area.writes = append(area.writes, pendingWrite{before: lookup.Value, after: lookup.Value, path: lookup.Path, isAbsent: !lookup.Found})
-		}
+	start := len(area.writes)
+	area.writes = slices.Grow(area.writes, len(lookups))[:start+len(lookups)]
+	for index := range lookups {
+		lookup, pending := &lookups[index], &area.writes[start+index]
+		pending.before, pending.after, pending.path = makeValueRef(lookup.Value), lookup.Value, lookup.Path
+		pending.valueOffset, pending.valueSpace, pending.isAbsent, pending.isStaged = 0, 0, !lookup.Found, false
 	}
 	return nil
 }

@@ -43,8 +43,10 @@ type Store struct {
 	flushJitter float64 // in [0.5, 1); spreads the flushes of a node's stores in time
 	// checkpointJitter is the same for checkpoints. It lasts for the whole interval, or the lowest of many draws would end each.
 	checkpointJitter float64
-	lastFlush        *flush
-	isReplaying      bool // the tree has not reached the current root yet, so it must not become a checkpoint
+	// lastStagedKeyCount sizes the next key table, so that it need not grow.
+	lastStagedKeyCount int
+	lastFlush          *flush
+	isReplaying        bool // the tree has not reached the current root yet, so it must not become a checkpoint
 
 	// mutex guards what Get shares with the writer.
 	mutex            sync.Mutex
