@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-
-	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -176,6 +174,7 @@ func (e *editor) followPaths(root *Node, paths []Path) (err error) {
 		}
 		var parent step
 		var child *Node
+		var children nodeList
 		for index := range paths {
 			if path := e.steps[index*pathLength+depth-1:][:2]; path[0] != parent {
 				parent, child = path[0], t.getChild(path[0])
@@ -184,10 +183,11 @@ func (e *editor) followPaths(root *Node, paths []Path) (err error) {
 						return err
 					}
 				}
-				prefetch.ReadFrom(child, prefetchedBytes)
+				children.addNode(child)
 			}
 			e.steps[index*pathLength+depth] = step{child, int(paths[index].indexes[level])}
 		}
+		children.prefetchNodes(prefetchedBytes)
 	}
 	return nil
 }

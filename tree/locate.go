@@ -83,8 +83,9 @@ func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
 		for index := range cursors {
 			cursors[index] = cursor{node: root}
 		}
-		for range root.level {
+		for level := root.level; level > 0; level-- {
 			t.descendLevel(stage, cursors)
+			prefetchForSearch(cursors, level-1)
 		}
 		searchLeaves(stage, cursors, useCount)
 		for index := range cursors {
@@ -113,7 +114,7 @@ func (t *Tree) lookUpKeys(root *Node, lookups []Lookup, useCount uint8) error {
 	return err
 }
 
-// descendLevel moves cursors from internal nodes to their children, which it prefetches.
+// descendLevel moves cursors from internal nodes to their children.
 func (t *Tree) descendLevel(stage []Lookup, cursors []cursor) {
 	var undecidedMask uint64
 	for index := range cursors {
@@ -144,12 +145,17 @@ func (t *Tree) descendCursor(lookup *Lookup, c *cursor, entryIndex int) {
 	parent := step{c.node, min(entryIndex, c.node.getLength()-1)}
 	lookup.Path.indexes[parent.node.level] = uint8(parent.index)
 	c.parent, c.node = parent.node, t.getChild(parent)
-	switch {
-	case c.node == nil:
-	case parent.node.level == 1:
-		prefetch.ReadFrom(c.node, leafSearchBytes)
-	default:
-		prefetch.ReadFrom(c.node, internalSearchBytes)
+}
+
+func prefetchForSearch(cursors []cursor, level uint8) {
+	var nodes nodeList
+	for index := range cursors {
+		nodes.addNode(cursors[index].node)
+	}
+	if level == 0 {
+		nodes.prefetchNodes(leafSearchBytes)
+	} else {
+		nodes.prefetchNodes(internalSearchBytes)
 	}
 }
 

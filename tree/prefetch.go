@@ -9,7 +9,7 @@ import (
 const (
 	cacheLineBytes = 64
 	// maxPrefetchBytes bounds one prefetch, because a node with long keys has megabytes.
-	maxPrefetchBytes = 2048
+	maxPrefetchBytes = 3072
 	// maxStageLength is the number of keys that take each step of a descent together. The first one's cache
 	// misses then end before its next step, and the lines of all of them fit in the CPU cache.
 	maxStageLength = 64
@@ -17,11 +17,27 @@ const (
 
 // The sizes of the first sections of a node with a typical entry count. A prefetch of those need not wait for the header.
 const (
-	childrenBytes = 3 * cacheLineBytes
+	childrenBytes = 4 * cacheLineBytes
 	// leafSearchBytes and internalSearchBytes cover what searchHeads reads, and the offsets or the children.
-	leafSearchBytes, internalSearchBytes = 4 * cacheLineBytes, 5 * cacheLineBytes
-	wholeNodeBytes                       = 24 * cacheLineBytes
+	leafSearchBytes, internalSearchBytes = 6 * cacheLineBytes, 8 * cacheLineBytes
+	wholeNodeBytes                       = 32 * cacheLineBytes
 )
+
+// nodeList collects nodes to prefetch in one short loop.
+type nodeList struct {
+	nodes [max(maxStageLength, maxFanout)]*Node
+	count int
+}
+
+// addNode ignores nil.
+func (l *nodeList) addNode(node *Node) {
+	if node != nil {
+		l.nodes[l.count] = node
+		l.count++
+	}
+}
+
+func (l *nodeList) prefetchNodes(byteCount uintptr) { prefetch.ReadEach(l.nodes[:l.count], byteCount) }
 
 func prefetchBytes(data []byte) { prefetch.ReadSlice(data[:min(len(data), maxPrefetchBytes)]) }
 
@@ -63,11 +79,11 @@ func (t *Tree) prefetchNeighbors(path []step) {
 
 // prefetchHeaders prefetches the header of each loaded child of parent.
 func (t *Tree) prefetchHeaders(parent *Node) {
-	for _, child := range parent.getChildren() {
-		if child != 0 {
-			prefetch.Read(t.getNode(child))
-		}
+	var children nodeList
+	for index := range parent.getChildren() {
+		children.addNode(t.getChild(step{parent, index}))
 	}
+	children.prefetchNodes(cacheLineBytes)
 }
 
 // prefetchDirtyChildren prefetches what writing the children of parent reads.

@@ -126,7 +126,7 @@ func (a *Arena) takeBlock(minClass, maxClass int) (block Block, capacity int) {
 		for class := minClass; class <= maxClass; class++ {
 			if block = a.freeLists[class]; block != 0 {
 				// The caller is about to fill the block. Its cache misses overlap with that of the link.
-				prefetch.WriteSlice(unsafe.Slice((*byte)(a.GetPointer(block)), min(getClassBytes(class), maxPrefetchBytes)))
+				prefetch.ReadSlice(unsafe.Slice((*byte)(a.GetPointer(block)), min(getClassBytes(class), maxPrefetchBytes)))
 				a.freeLists[class] = *(*Block)(a.GetPointer(block))
 				return block, getClassBytes(class)
 			}

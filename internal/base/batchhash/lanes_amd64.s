@@ -34,7 +34,7 @@
 #define PREFETCH_BLOCK(lane) \
 	MOVQ       (8*lane)(R10), AX; \
 	MOVL       (4*lane)(R11), SI; \
-	PREFETCHT0 -1(AX)(SI*1)
+	PREFETCHT1 -1(AX)(SI*1)
 
 #define INTERLEAVE_32(x, y) \
 	VPUNPCKLDQ y, x, Z24; \
@@ -169,9 +169,9 @@ TEXT ·hashLanes(SB), 0, $768-24
 prefetchEnds:
 	MOVQ       laneGroup_data(R9)(BX*8), AX
 	MOVL       laneGroup_lengths(R9)(BX*4), SI
-	PREFETCHT0 -1(AX)(SI*1)
+	PREFETCHT1 -1(AX)(SI*1)
 	MOVQ       laneGroup_sums(R9)(BX*8), AX
-	PREFETCHT0 (AX)
+	PREFETCHT1 (AX)
 	INCL       BX
 	CMPL       BX, $16
 	JB         prefetchEnds

@@ -37,7 +37,7 @@ func prefetchFirst(messages []Message, count int) {
 	for index := range min(count, len(messages)) {
 		if message := &messages[index]; message.countBlocks() <= maxBlockCount {
 			prefetch.ReadSlice(message.Data)
-			prefetch.Write(message.Sum)
+			prefetch.Read(message.Sum)
 		}
 	}
 }

@@ -1,5 +1,8 @@
 // Package prefetch starts loading memory into the processor's cache, so that the misses of a loop overlap.
 // A prefetch is a hint: it accepts any address, and is no access for the memory model.
+//
+// On amd64 a prefetch for reading fills the second-level cache. AMD processors drop prefetches into the first level
+// beyond about two dozen outstanding lines, and so also those for writing. For more lines than that, use Read.
 package prefetch
 
 import "unsafe"
@@ -40,4 +43,12 @@ func Append[T any](slice *[]T, count int) {
 // ReadFrom prefetches byteCount bytes from pointer on for reading. They may extend past its allocation.
 func ReadFrom[T any](pointer *T, byteCount uintptr) {
 	prefetchForRead(uintptr(unsafe.Pointer(pointer)), byteCount)
+}
+
+// ReadEach is ReadFrom for each of pointers, which may be nil. Misses of the address translation
+// overlap best in a loop as short as this one.
+func ReadEach[T any](pointers []*T, byteCount uintptr) {
+	if len(pointers) > 0 {
+		prefetchEach(unsafe.Pointer(&pointers[0]), len(pointers), byteCount)
+	}
 }

@@ -10,7 +10,7 @@ TEXT ·prefetchForRead(SB), NOSPLIT, $0-16
 	ANDQ $-64, AX
 
 loop:
-	PREFETCHT0 (AX)
+	PREFETCHT1 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JB         loop
@@ -29,4 +29,25 @@ loop:
 	ADDQ $64, AX
 	CMPQ AX, BX
 	JB   loop
+	RET
+
+// func prefetchEach(pointers unsafe.Pointer, count int, byteCount uintptr)
+TEXT ·prefetchEach(SB), NOSPLIT, $0-24
+	MOVQ pointers+0(FP), SI
+	MOVQ count+8(FP), CX
+	MOVQ byteCount+16(FP), DX
+
+nextPointer:
+	MOVQ (SI), AX
+	LEAQ (AX)(DX*1), BX
+	ANDQ $-64, AX
+
+nextLine:
+	PREFETCHT1 (AX)
+	ADDQ       $64, AX
+	CMPQ       AX, BX
+	JB         nextLine
+	ADDQ       $8, SI
+	DECQ       CX
+	JNZ        nextPointer
 	RET

@@ -2,6 +2,11 @@
 
 package prefetch
 
+import "unsafe"
+
 func prefetchForRead(address, byteCount uintptr)
 
 func prefetchForWrite(address, byteCount uintptr)
+
+//go:noescape
+func prefetchEach(pointers unsafe.Pointer, count int, byteCount uintptr)

@@ -2,6 +2,10 @@
 
 package prefetch
 
+import "unsafe"
+
 func prefetchForRead(_, _ uintptr) {}
 
 func prefetchForWrite(_, _ uintptr) {}
+
+func prefetchEach(unsafe.Pointer, int, uintptr) {}

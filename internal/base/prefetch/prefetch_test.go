@@ -13,6 +13,8 @@ func TestPrefetchAcceptsNilAndChangesNothing(t *testing.T) {
 	data := bytes.Repeat([]byte{7}, 1000)
 	for start := range 130 {
 		ReadSlice(data[start:])
+		ReadFrom(&data[start], 2000)
+		ReadEach([]*byte{nil, &data[start]}[:start%3], uintptr(start))
 		WriteSlice(data[:start])
 		Append(&data, start)
 		Write((*[300]byte)(data[start:]))

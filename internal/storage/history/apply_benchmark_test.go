@@ -24,8 +24,8 @@ func BenchmarkApply(b *testing.B) {
 		treeBytesPerKey      int64
 	}{
 		{"peak", 100, 39_000, 400},
-		{"real", 2, dataset.ShardRecordCount, 200},
-		{"evicted", 2, dataset.ShardRecordCount, 16},
+		{"real", 1, dataset.ShardRecordCount, 200},
+		{"evicted", 1, dataset.ShardRecordCount, 16},
 	} {
 		b.Run(size.name, func(b *testing.B) {
 			config := Config{MemoryBytes: defaultMemoryBytes / 3, TreeBytes: 1 << 40}

@@ -9,6 +9,9 @@ import (
 // maxSharedChunkBytes is exceeded only by a chunk with a single change set.
 const maxSharedChunkBytes = 64 << 10
 
+// appendSet prefetches the memory of up to this many changes and bytes of keys.
+const maxPrefetchedChanges, maxPrefetchedKeyBytes = 256, 8 << 10
+
 // changeSet locates the diff from one root to the next.
 type changeSet struct {
 	from         wire.Root
@@ -41,6 +44,8 @@ func (l *changeLog) appendSet(from wire.Root, supersededMs uint64, maxEntryCount
 		l.appendChunk(maxEntryCount, maxKeyBytes)
 	}
 	start := len(l.tail.entries)
+	prefetchSpare(l.tail.entries, min(maxEntryCount, maxPrefetchedChanges))
+	prefetchSpare(l.tail.keys, min(maxKeyBytes, maxPrefetchedKeyBytes))
 	appendChanges(&l.tail)
 	l.sets = append(l.sets, changeSet{from, supersededMs, uint32(len(l.chunks) - 1), uint32(start), uint32(len(l.tail.entries))})
 	l.setBytes += int64(unsafe.Sizeof(changeSet{}))

@@ -58,7 +58,7 @@ func (t *keyTable) findSlot(key []byte, hash uint32) *keySlot {
 }
 
 // prefetchSlot requires a table that has been reserved.
-func (t *keyTable) prefetchSlot(hash uint32) { prefetch.Write(&t.slots[hash&uint32(len(t.slots)-1)]) }
+func (t *keyTable) prefetchSlot(hash uint32) { prefetch.Read(&t.slots[hash&uint32(len(t.slots)-1)]) }
 
 func (t *keyTable) findIndex(key []byte) (index int32, found bool) {
 	if len(t.ends) == 0 {

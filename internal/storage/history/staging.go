@@ -49,6 +49,23 @@ func (a *stagingArea) getValue(write *pendingWrite) []byte {
 	return a.values[write.valueOffset:][:write.after.Size]
 }
 
+// prefetchSpace prefetches the memory that staging writes will append to.
+func (a *stagingArea) prefetchSpace(writes []Write) {
+	keyBytes, valueBytes := 0, 0
+	for index := range writes {
+		keyBytes, valueBytes = keyBytes+len(writes[index].Key), valueBytes+min(len(writes[index].Value), maxPrefetchedValueBytes)
+	}
+	prefetchSpare(a.keys.ends, len(writes))
+	prefetchSpare(a.keys.keys, keyBytes)
+	prefetchSpare(a.writes, len(writes))
+	prefetchSpare(a.values, valueBytes)
+}
+
+// prefetchSpare prefetches up to count elements of the unused capacity of slice.
+func prefetchSpare[T any](slice []T, count int) {
+	prefetch.ReadSlice(slice[len(slice):min(len(slice)+count, cap(slice))])
+}
+
 func (a *stagingArea) prefetchWrite(index int32) {
 	if write := &a.writes[index]; write.isStaged {
 		prefetch.ReadSlice(a.keys.getKey(index))
@@ -146,6 +163,7 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 		p.keyHashes[index] = hashKey(writes[index].Key)
 		area.keys.prefetchSlot(p.keyHashes[index])
 	}
+	area.prefetchSpace(writes)
 	lookups := slices.Grow(p.lookups[:0], len(writes))
 	for index := range writes {
 		write, isNew := &writes[index], false
@@ -153,7 +171,7 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 			lookups = lookups[:len(lookups)+1]
 			lookups[len(lookups)-1].Key = write.Key
 		} else if int(write.keyIndex) < len(area.writes) {
-			prefetch.Write(&area.writes[write.keyIndex])
+			prefetch.Read(&area.writes[write.keyIndex])
 		}
 	}
 	p.lookups = lookups

@@ -1,6 +1,12 @@
 package segment
 
-const chunkBytes = 16 << 10
+import "github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+
+const (
+	chunkBytes = 16 << 10
+	// Append prefetches the memory that is prefetchDistanceBytes ahead, which the CPU cache has usually lost since the allocation.
+	prefetchDistanceBytes = 2 << 10
+)
 
 // Buffer is an append-only byte sequence in memory. Appended bytes never move, so a copy of a
 // Buffer is a snapshot that other goroutines may read while the original grows.
@@ -18,7 +24,14 @@ func (b *Buffer) Append(data []byte) {
 		if b.length == len(b.chunks)*chunkBytes {
 			b.chunks = append(b.chunks, new([chunkBytes]byte))
 		}
-		count := copy(b.chunks[b.length/chunkBytes][b.length%chunkBytes:], data)
+		unused := b.chunks[b.length/chunkBytes][b.length%chunkBytes:]
+		if len(unused) == chunkBytes {
+			prefetch.ReadSlice(unused[:prefetchDistanceBytes])
+		}
+		if ahead := unused[min(prefetchDistanceBytes, len(unused)):]; len(ahead) > 0 {
+			prefetch.ReadSlice(ahead[:min(len(data), len(ahead))])
+		}
+		count := copy(unused, data)
 		b.length, data = b.length+count, data[count:]
 	}
 }
