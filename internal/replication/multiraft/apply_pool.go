@@ -33,13 +33,15 @@ func newApplyPool(start func(func())) *applyPool {
 	return &applyPool{start: start, maxWorkerCount: count, maxBackgroundCount: count / 2}
 }
 
-func (p *applyPool) addQueue(queue *machineQueue) {
+func (p *applyPool) addQueues(queues []*machineQueue) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !queue.isBackground.Load() {
-		p.foreground = append(p.foreground, queue)
-	} else {
-		p.background = append(p.background, queue)
+	for _, queue := range queues {
+		if !queue.isBackground.Load() {
+			p.foreground = append(p.foreground, queue)
+		} else {
+			p.background = append(p.background, queue)
+		}
 	}
 	p.wakeWorker()
 }

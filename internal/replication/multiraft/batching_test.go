@@ -49,7 +49,8 @@ func TestProposalConfirmsTheReadsBeforeIt(t *testing.T) {
 	s := newBusySimulator(t)
 	s.dropMessage = func(m message) bool {
 		body, isRaft := m.body.(raftMessage)
-		require.False(t, isRaft && body.GetType() == pb.MsgHeartbeat && len(body.GetContext()) > 0, "a read took messages of its own")
+		_, isCheck := m.body.(leadershipCheck)
+		require.False(t, isCheck || isRaft && body.GetType() == pb.MsgHeartbeat && len(body.GetContext()) > 0, "a read took messages of its own")
 		return false
 	}
 	var results []error
@@ -83,7 +84,7 @@ func TestFollowerAppliesDeferredEntriesForAReadOrInTime(t *testing.T) {
 		s.write(0, 1)
 		index, follower := s.getStatus(1).AppliedIndex, s.findReplica(3, 0)
 		s.runUntil(time.Second, "the follower knows the commit", func() bool { return follower.commitIndex >= index })
-		if follower.deferredApply.message != nil {
+		if follower.applyDueTick != 0 {
 			deferredCount++
 		}
 		timeout := (maxDeferredApplyTicks + 2) * tickInterval
@@ -99,19 +100,22 @@ func TestFollowerAppliesDeferredEntriesForAReadOrInTime(t *testing.T) {
 func TestBlockedFollowersLeaveWorkersToTheLeaders(t *testing.T) {
 	live := newLiveScheduler(nil)
 	defer live.stop()
+	w := &worker{host: &Host{scheduler: live}}
 	var finished sync.WaitGroup
 	leaderRan := make(chan struct{})
 	for range 2 * live.applyPool.maxWorkerCount {
 		finished.Add(1)
-		follower := &machineQueue{scheduler: live}
+		follower := &machineQueue{worker: w}
 		follower.isBackground.Store(true)
 		follower.push(func() {
 			<-leaderRan
 			finished.Done()
 		})
 	}
-	leader := &machineQueue{scheduler: live}
+	w.startReadyQueues()
+	leader := &machineQueue{worker: w}
 	leader.push(func() { close(leaderRan) })
+	w.startReadyQueues()
 	finished.Wait()
 }
 

@@ -344,7 +344,7 @@ func TestYieldsTryEachSlowReplicaOnce(t *testing.T) {
 		w.stalledUntilTick = w.tickCount + 120*ticksPerSecond
 	}
 	leader := s.findReplica(1, 0)
-	leader.node.TransferLeader(2)
+	leader.getNode().TransferLeader(2)
 	leader.markDirty()
 	s.runUntil(time.Second, "node 2 as the leader", func() bool { return s.findLeader(0) == 2 })
 	s.write(0, 1)

@@ -59,7 +59,7 @@ func (r *replica) campaign() {
 	isElectable := r.recovery.IsProven() && r.configuration.IsVoter(r.id)
 	r.stepElection(election.Campaign{IsElectable: isElectable})
 	if isElectable {
-		_ = r.node.Campaign()
+		_ = r.getNode().Campaign()
 		r.markDirty()
 	}
 }
@@ -67,7 +67,7 @@ func (r *replica) campaign() {
 // forgetLeader ends the lease of a leader that is known to lead no longer, and
 // campaigns after delayTicks plus this replica's rank.
 func (r *replica) forgetLeader(delayTicks int64) {
-	_ = r.node.ForgetLeader()
+	_ = r.getNode().ForgetLeader()
 	r.handleReady()
 	r.stepElection(election.LeaseEnd{DelayTicks: delayTicks})
 }
@@ -108,7 +108,7 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 func (r *replica) handleUnreachableNode(node NodeID, isTerminated bool) {
 	if r.leadership != nil {
 		if id := r.configuration.FindReplica(node); id != 0 && id != r.id {
-			r.node.ReportUnreachable(uint64(id))
+			r.getNode().ReportUnreachable(uint64(id))
 		}
 	} else if isTerminated && r.node != nil && r.leader.GetNodeID() == node {
 		r.stepElection(election.LeaderTermination{})

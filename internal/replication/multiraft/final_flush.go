@@ -25,8 +25,8 @@ func (r *replica) flushAndCloseMachine(ctx context.Context) {
 
 // findFlushIndex returns the last unflushed index up to appliedIndex at which the machine can flush, or 0.
 func (r *replica) findFlushIndex(handle *machineHandle, appliedIndex uint64) uint64 {
-	machine, isDeferring := handle.StateMachine.(DeferringMachine)
-	if !isDeferring || handle.isFailed {
+	machine := handle.deferring
+	if machine == nil || handle.isFailed {
 		return 0
 	}
 	for index := appliedIndex; index > handle.GetDurableIndex(); index-- {

@@ -62,8 +62,10 @@ func (w *worker) beginRound() operation {
 }
 
 // endOperation may run on any goroutine.
-func (w *worker) endOperation(o operation) {
-	w.host.config.Health.EndStage(o.stage, o.token, time.Duration(w.host.getTimestamp()-o.startedAt))
+func (w *worker) endOperation(o operation) (endedAt timestamp) {
+	endedAt = w.host.getTimestamp()
+	w.host.config.Health.EndStage(o.stage, o.token, time.Duration(endedAt-o.startedAt))
+	return endedAt
 }
 
 // isWithdrawing reports whether the node gives its leaderships away: it is draining or unhealthy.

@@ -43,6 +43,9 @@ type leadership struct {
 	// wakeAt is the time that the machine asked for, or 0.
 	wakeAt timestamp
 
+	// endOffsets holds the running total of the entries' sizes at each of the latest indexes; see getEndOffset.
+	endOffsets [maxFastPathInflightEntries]uint32
+
 	// isProbing means that the next Ready may hold an empty append that looks for a gap.
 	isProbing bool
 	// awaitedIndex is the last proposal that followers apply at once, so they learn of its commit at once too.
@@ -69,6 +72,12 @@ type peer struct {
 	id            ReplicaID
 	matchIndex    uint64
 	isReplicating bool
+	// On the fast path, a peer that isStreaming gets every entry, and Raft does not yet know that it hasResponded.
+	isStreaming, hasResponded bool
+	// respondedTick is that of the latest response to an append or a heartbeat of Raft.
+	respondedTick int64
+	// checkedReadID is that of the latest leadershipCheck that the peer has answered.
+	checkedReadID uint64
 	// lastAppendIndex is the index before the entries that were sent last.
 	lastAppendIndex uint64
 	// sentCommitIndex is that of the last append.
@@ -206,10 +215,7 @@ func (r *replica) sendAppend(m *pb.Message) {
 	switch {
 	case p == nil:
 	case len(m.Entries) == 0:
-		// The message carries only the commit index. On a busy group or node the next
-		// append does so too, and otherwise the next tick.
-		isAwaited := p.sentCommitIndex < l.awaitedIndex && l.awaitedIndex <= m.GetCommit()
-		if !l.isProbing && (r.lastEntry.index > r.commitIndex || r.worker.now < r.worker.batchingUntil && !isAwaited) {
+		if !l.isProbing && r.canDelayCommitIndex(p, m.GetCommit()) {
 			p.hasUnsentCommit = true
 			return
 		}
@@ -227,6 +233,13 @@ func (r *replica) sendAppend(m *pb.Message) {
 		p.sentCommitIndex = m.GetCommit()
 	}
 	r.sendRaftMessage(m)
+}
+
+// canDelayCommitIndex reports whether commitIndex needs no message of its own. On a busy group or node the next
+// append carries it, and otherwise the next tick.
+func (r *replica) canDelayCommitIndex(p *peer, commitIndex uint64) bool {
+	isAwaited := p.sentCommitIndex < r.leadership.awaitedIndex && r.leadership.awaitedIndex <= commitIndex
+	return r.lastEntry.index > commitIndex || r.worker.now < r.worker.batchingUntil && !isAwaited
 }
 
 // sendRaftHeartbeat skips a periodic heartbeat that appends make redundant: they restart the follower's election
@@ -251,12 +264,34 @@ func (l *leadership) hasUnsentCommit() bool {
 	return slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasUnsentCommit })
 }
 
+// readProgress updates the peers from Raft. The fast path keeps them current itself.
 func (r *replica) readProgress() {
+	if r.fastPath.isActive {
+		return
+	}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := r.findPeer(ReplicaID(id)); p != nil {
-			p.matchIndex, p.isReplicating = progress.Match, progress.State == tracker.StateReplicate
+			p.setProgress(&progress)
 		}
 	})
+}
+
+func (p *peer) setProgress(progress *tracker.Progress) {
+	p.matchIndex, p.isReplicating = progress.Match, progress.State == tracker.StateReplicate
+}
+
+// sendDelayedCommitIndex reaches the peers that are unlikely to get the commit index with an append.
+func (r *replica) sendDelayedCommitIndex() {
+	for _, p := range r.leadership.peers {
+		switch {
+		case !p.hasUnsentCommit || r.expectsAppend(p):
+		case r.fastPath.isActive:
+			r.sendCommitNotice(p, r.commitIndex)
+		default:
+			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+			return
+		}
+	}
 }
 
 func (r *replica) tickLeader() {
@@ -265,9 +300,7 @@ func (r *replica) tickLeader() {
 	// After a pause a heartbeat is overdue in any phase, and the process may not run until its next tick.
 	isDue := r.worker.tickedAt/timestamp(tickInterval)%heartbeatIntervalTicks == 0 || r.worker.tickCount-l.heartbeatTick >= heartbeatIntervalTicks
 	if !isDue && r.worker.resumedAt <= l.heartbeatAt {
-		if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.hasUnsentCommit && !r.expectsAppend(p) }) {
-			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
-		}
+		r.sendDelayedCommitIndex()
 		return
 	}
 	l.heartbeatTick, l.heartbeatAt = r.worker.tickCount, r.worker.now
@@ -276,9 +309,11 @@ func (r *replica) tickLeader() {
 		p.isAppending = p.isReplicating && p.matchIndex > p.heartbeatMatchIndex && r.expectsAppend(p)
 		p.heartbeatMatchIndex = p.matchIndex
 	}
-	r.node.Tick()
 	l.isTicking = true
-	r.handleReady()
+	if !r.sendHeartbeatsOnFastPath() {
+		r.getNode().Tick()
+		r.handleReady()
+	}
 	l.isTicking = false
 	if r.leadership != l {
 		return

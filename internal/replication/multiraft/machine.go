@@ -7,62 +7,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
-
-// machineQueue runs one group's state machine calls in order, off the worker.
-// Raft bounds the entries in it by maxApplyingBytes.
-type machineQueue struct {
-	scheduler scheduler
-	// isBackground is true for a follower on a busy node; see applyPool.
-	isBackground atomic.Bool
-
-	mutex       sync.Mutex // Guards the fields below.
-	tasks       []func()
-	hasLongTask bool
-	isScheduled bool
-}
-
-func (q *machineQueue) push(task func()) { q.pushTask(task, false) }
-
-// pushLong queues a task that may wait for long, so it must not occupy the apply pool.
-func (q *machineQueue) pushLong(task func()) { q.pushTask(task, true) }
-
-func (q *machineQueue) pushTask(task func(), isLong bool) {
-	q.mutex.Lock()
-	q.tasks, q.hasLongTask = append(q.tasks, task), q.hasLongTask || isLong
-	wasScheduled := q.isScheduled
-	q.isScheduled = true
-	q.mutex.Unlock()
-	if !wasScheduled {
-		q.scheduler.runQueue(q)
-	}
-}
-
-func (q *machineQueue) takeTasks() (tasks []func(), isLong bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	tasks, isLong = q.tasks, q.hasLongTask
-	q.tasks, q.hasLongTask = nil, false
-	return tasks, isLong
-}
-
-// runTasks runs the result of takeTasks. Tasks that arrive meanwhile wait behind other groups.
-func (q *machineQueue) runTasks(tasks []func()) {
-	for _, task := range tasks {
-		task()
-	}
-	q.mutex.Lock()
-	hasMore := len(q.tasks) > 0
-	q.isScheduled = hasMore
-	q.mutex.Unlock()
-	if hasMore {
-		q.scheduler.runQueue(q)
-	}
-}
 
 type machineState uint8
 
@@ -80,6 +25,8 @@ const (
 type machineHandle struct {
 	// StateMachine is set by the queue. The worker uses it only in state machineOpen.
 	StateMachine
+	// deferring is StateMachine, or nil if that is no DeferringMachine.
+	deferring DeferringMachine
 	// These belong to the queue. isFailed is set once an entry could not be read or applied.
 	isFailed, isLeader  bool
 	isMaintenanceQueued atomic.Bool
@@ -105,8 +52,10 @@ type applyState struct {
 	cancelRestore func()
 	// machineIndex is the machine's index once its queue has drained.
 	machineIndex uint64
-	// appliedIndex is the index that Raft counts as applied. It is ahead of machineIndex during a replay.
+	// appliedIndex is that of the last entry that is applied or left to the replay, during which it is ahead of machineIndex.
 	appliedIndex uint64
+	// applyingBytes is the size of the entries in the machine's queue.
+	applyingBytes int
 	// appliedAt is when the machine finished the entries of the latest finishApply.
 	appliedAt timestamp
 	// restartLastIndex is the log's last index at the restart. The log may grow before the machine opens.
@@ -139,6 +88,7 @@ func (r *replica) openMachine(onFinished func()) {
 		}
 		if err == nil {
 			handle.StateMachine = machine
+			handle.deferring, _ = machine.(DeferringMachine)
 		}
 		r.worker.post(func() {
 			if r.machine == handle {
@@ -229,70 +179,6 @@ func (r *replica) requestFlush() {
 	}
 }
 
-func convertEntry(entry *pb.Entry) Entry {
-	converted := Entry{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	if entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
-		converted.Data = entry.Data
-	}
-	return converted
-}
-
-// applyEntries queues the entries of a MsgStorageApply, or leaves them to the replay.
-func (r *replica) applyEntries(m *pb.Message) {
-	generation := r.nodeGeneration
-	finish := func() {
-		if generation == r.nodeGeneration {
-			r.finishApply(m)
-		}
-	}
-	if !r.hasOpenMachine() || m.Entries[0].GetIndex() > r.machineIndex+1 {
-		finish()
-		r.scheduleReplay()
-		return
-	}
-	entries, sizeBytes := make([]Entry, 0, len(m.Entries)), 0
-	for _, entry := range m.Entries {
-		if entry.GetIndex() <= r.machineIndex {
-			continue
-		}
-		converted := convertEntry(entry)
-		sizeBytes += len(converted.Data)
-		if converted.Data != nil {
-			converted.Context = r.takeProposalContext(entry)
-		}
-		entries, r.machineIndex = append(entries, converted), entry.GetIndex()
-	}
-	// The worker needs the result only to return flow-control credit, which can wait for its next round.
-	isUrgent := !r.worker.isBatching() || sizeBytes > maxDeferredApplyBytes || r.commitIndex > r.machineIndex
-	r.slot.queue.isBackground.Store(r.leadership == nil && r.worker.isBatching())
-	w, handle, startedAt, operation := r.worker, r.machine, r.worker.now, r.worker.beginOperation(observer.ApplyStage, r.worker.now)
-	r.slot.queue.push(func() {
-		if len(entries) > 0 && !handle.isFailed {
-			r.callApply(handle, entries)
-		}
-		w.endOperation(operation)
-		appliedAt := w.host.getTimestamp()
-		w.postEvent(func() {
-			r.appliedAt = appliedAt
-			w.observeStage(observer.ApplyStage, &w.applyBaseline, startedAt, appliedAt)
-			finish()
-		}, isUrgent)
-	})
-	r.activateLeaderIfApplied()
-	r.releaseReads()
-}
-
-// callApply runs on the machine queue.
-func (r *replica) callApply(handle *machineHandle, entries []Entry) {
-	firstIndex, lastIndex := entries[0].Index, entries[len(entries)-1].Index
-	err := handle.Apply(entries)
-	if err == nil {
-		r.group.appliedIndex.Store(lastIndex)
-		return
-	}
-	r.failMachine(handle, fmt.Errorf("group %d: apply entries [%d, %d]: %w", r.slot.id, firstIndex, lastIndex, err))
-}
-
 // failMachine runs on the machine queue.
 func (r *replica) failMachine(handle *machineHandle, err error) {
 	handle.isFailed = true
@@ -301,11 +187,4 @@ func (r *replica) failMachine(handle *machineHandle, err error) {
 	} else {
 		r.worker.host.fail(err)
 	}
-}
-
-func (r *replica) finishApply(m *pb.Message) {
-	r.appliedIndex = m.Entries[len(m.Entries)-1].GetIndex()
-	r.deliverResponses(m.Responses)
-	r.updateConfirmation()
-	r.releaseProposals()
 }

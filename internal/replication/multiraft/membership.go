@@ -54,7 +54,7 @@ func (r *replica) executeStep(step membership.Step) bool {
 	case membership.Propose:
 		r.logger.Debug("changing the configuration", "voters", listNodes(step.Next.Voters),
 			"outgoing_voters", listNodes(step.Next.OutgoingVoters), "members", listNodes(step.Next.Members))
-		if err := r.node.ProposeConfChange(r.configuration.newChange(step.Next, r.getPlacement())); err != nil {
+		if err := r.getNode().ProposeConfChange(r.configuration.newChange(step.Next, r.getPlacement())); err != nil {
 			r.logger.Warn("Raft dropped a configuration change", "error", err)
 		}
 		r.handleReady()

@@ -31,6 +31,8 @@ const (
 	kindCampaignRequest messageKind = 23
 	kindProbe           messageKind = 24
 	kindPadding         messageKind = 25
+	kindCommitNotice    messageKind = 26
+	kindLeadershipCheck messageKind = 27
 )
 
 // message is one peer message about one group.
@@ -156,6 +158,17 @@ func (*pollReply) getKind() messageKind      { return kindPollReply }
 func (*createRequest) getKind() messageKind  { return kindCreate }
 func (*createReply) getKind() messageKind    { return kindCreateReply }
 
+func (commitNotice) getKind() messageKind    { return kindCommitNotice }
+func (leadershipCheck) getKind() messageKind { return kindLeadershipCheck }
+
+func (m commitNotice) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.term, m.commitIndex)
+}
+
+func (m leadershipCheck) appendTo(buffer []byte) []byte {
+	return wire.AppendUvarints(buffer, m.term, m.readID, encodeBool(m.isReply))
+}
+
 func (m raftMessage) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, uint64(m.GetType()), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
 		encodeBool(m.GetReject()), m.GetRejectHint())
@@ -174,6 +187,27 @@ type raftMessageFields struct {
 	kind                                               pb.MessageType
 	from, to, term, logTerm, index, commit, rejectHint uint64
 	reject                                             bool
+	firstEntry                                         [1]*pb.Entry
+}
+
+// reset clears all other fields, and returns f.
+func (f *raftMessageFields) reset(kind pb.MessageType, from, to ReplicaID, term uint64) *raftMessageFields {
+	m := &f.message
+	if m.Type == nil {
+		m.Type, m.From, m.To, m.Term, m.LogTerm = &f.kind, &f.from, &f.to, &f.term, &f.logTerm
+		m.Index, m.Commit, m.Reject, m.RejectHint = &f.index, &f.commit, &f.reject, &f.rejectHint
+	} else {
+		f.logTerm, f.index, f.commit, f.rejectHint, f.reject, f.firstEntry[0], m.Context, m.Entries = 0, 0, 0, 0, false, nil, nil, nil
+	}
+	f.kind, f.from, f.to, f.term = kind, uint64(from), uint64(to), term
+	return f
+}
+
+func (f *raftMessageFields) appendEntry(entry *pb.Entry) {
+	if f.message.Entries == nil {
+		f.message.Entries = f.firstEntry[:0]
+	}
+	f.message.Entries = append(f.message.Entries, entry)
 }
 
 // entryFields backs a pb.Entry and its pointer fields with one allocation.
@@ -198,21 +232,17 @@ func readOptionalBytes(decoder *wire.Decoder) []byte {
 }
 
 func readRaftMessage(decoder *wire.Decoder, from, to ReplicaID) raftMessage {
-	f := &raftMessageFields{
-		from: uint64(from), to: uint64(to),
-		kind: pb.MessageType(decoder.ReadUint8()), term: decoder.ReadUvarint(), logTerm: decoder.ReadUvarint(),
-		index: decoder.ReadUvarint(), commit: decoder.ReadUvarint(), reject: readBool(decoder), rejectHint: decoder.ReadUvarint(),
-	}
+	f := new(raftMessageFields).reset(pb.MessageType(decoder.ReadUint8()), from, to, decoder.ReadUvarint())
+	f.logTerm, f.index, f.commit = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
+	f.reject, f.rejectHint = readBool(decoder), decoder.ReadUvarint()
 	m := &f.message
-	m.Type, m.From, m.To, m.Term, m.LogTerm = &f.kind, &f.from, &f.to, &f.term, &f.logTerm
-	m.Index, m.Commit, m.Reject, m.RejectHint = &f.index, &f.commit, &f.reject, &f.rejectHint
 	m.Context = readOptionalBytes(decoder)
 	for i := range uint64(readCount(decoder)) {
 		term, kind := decoder.ReadUvarint(), pb.EntryType(decoder.ReadUint8())
 		if kind != pb.EntryNormal && kind != pb.EntryConfChange && kind != pb.EntryConfChangeV2 {
 			decoder.Fail()
 		}
-		m.Entries = append(m.Entries, newEntry(term, f.index+1+i, kind, readOptionalBytes(decoder)))
+		f.appendEntry(newEntry(term, f.index+1+i, kind, readOptionalBytes(decoder)))
 	}
 	if !isValidPeerMessage(m) {
 		decoder.Fail()
@@ -339,6 +369,10 @@ func readMessage(d *wire.Decoder) message {
 			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
 	case kindHeartbeatReply:
 		m.body = new(readHeartbeatReply(d))
+	case kindCommitNotice:
+		m.body = commitNotice{d.ReadUvarint(), d.ReadUvarint()}
+	case kindLeadershipCheck:
+		m.body = leadershipCheck{d.ReadUvarint(), d.ReadUvarint(), readBool(d)}
 	case kindAbsent:
 		m.body = absent{}
 	case kindCampaignRequest:

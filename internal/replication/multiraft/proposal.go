@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/transfer"
@@ -194,18 +192,21 @@ func (r *replica) takeProposal() (sizeBytes int) {
 	if len(proposal.Data) == 0 {
 		return 0
 	}
-	if err := r.node.Propose(proposal.Data); err != nil {
-		r.logger.Error("Raft dropped a proposal; giving up leadership", "term", r.term, "error", err)
-		r.stopNode()
-		r.startNodeIfPossible()
-		return 0
+	index := r.lastEntry.index + 1
+	if !r.proposeOnFastPath(proposal.Data) {
+		if err := r.getNode().Propose(proposal.Data); err != nil {
+			r.logger.Error("Raft dropped a proposal; giving up leadership", "term", r.term, "error", err)
+			r.stopNode()
+			r.startNodeIfPossible()
+			return 0
+		}
 	}
-	l.proposals = append(l.proposals, pendingProposal{r.lastEntry.index + 1, len(proposal.Data), w.now, proposal.Context})
+	l.proposals = append(l.proposals, pendingProposal{index, len(proposal.Data), w.now, proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
-	if machine, isDeferring := r.machine.StateMachine.(DeferringMachine); isDeferring && !machine.CanDeferApply(proposal.Data) {
-		l.awaitedIndex = r.lastEntry.index + 1
+	if machine := r.machine.deferring; machine != nil && !machine.CanDeferApply(proposal.Data) {
+		l.awaitedIndex = index
 	}
-	r.attachReadsToProposal(r.lastEntry.index + 1)
+	r.attachReadsToProposal(index)
 	r.handleReady()
 	return len(proposal.Data)
 }
@@ -224,9 +225,9 @@ func (r *replica) resumeProposals() {
 	}
 }
 
-func (r *replica) takeProposalContext(entry *pb.Entry) any {
+func (r *replica) takeProposalContext(term uint64) any {
 	l := r.leadership
-	if l == nil || entry.GetTerm() != l.term || l.dispatchedCount == len(l.proposals) {
+	if l == nil || term != l.term || l.dispatchedCount == len(l.proposals) {
 		return nil
 	}
 	proposal := &l.proposals[l.dispatchedCount]

@@ -160,10 +160,64 @@ func (r *replica) retryReads() {
 	}
 	r.lastReadID++
 	r.lastReadTick = r.worker.tickCount
-	if r.node != nil && r.canConfirmReads() {
-		r.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.lastReadID))
+	if l := r.leadership; l != nil && r.commitIndex >= l.firstIndex {
+		r.checkLeadership()
+	} else if r.node != nil && r.canConfirmReads() {
+		r.getNode().ReadIndex(binary.LittleEndian.AppendUint64(nil, r.lastReadID))
 		r.markDirty()
 	}
+}
+
+// leadershipCheck is ReadIndex for the leader's own reads, without Raft: a quorum answers that it knows no later term.
+type leadershipCheck struct {
+	term, readID uint64
+	isReply      bool
+}
+
+func (r *replica) checkLeadership() {
+	for _, p := range r.leadership.peers {
+		if r.configuration.IsVoter(p.id) {
+			r.send(p.id, leadershipCheck{term: r.term, readID: r.lastReadID})
+		}
+	}
+	r.confirmCheckedReads()
+}
+
+func (r *replica) handleLeadershipCheck(from ReplicaID, m leadershipCheck) {
+	if !m.isReply {
+		if r.handleReady(); r.node != nil && r.term <= m.term {
+			r.send(from, leadershipCheck{m.term, m.readID, true})
+		}
+	} else if p := r.findPeer(from); p != nil && m.term == r.term && m.readID <= r.lastReadID {
+		p.checkedReadID = max(p.checkedReadID, m.readID)
+		r.confirmCheckedReads()
+	}
+}
+
+func (r *replica) confirmCheckedReads() {
+	if !r.hasUnconfirmedReads() {
+		return
+	}
+	readID := r.configuration.GetQuorumValue(func(id ReplicaID) int64 {
+		if id == r.id {
+			return int64(r.lastReadID)
+		}
+		return int64(r.findPeer(id).checkedReadID)
+	})
+	if r.confirmReadsThrough(uint64(readID), r.commitIndex) {
+		r.releaseReads()
+		r.startReads()
+	}
+}
+
+// confirmReadsThrough reports whether request id has confirmed a batch.
+func (r *replica) confirmReadsThrough(id, index uint64) (isConfirmed bool) {
+	for i := range r.reads {
+		if batch := &r.reads[i]; batch.index == 0 && batch.id <= id && id <= r.lastReadID {
+			batch.index, isConfirmed = index, true
+		}
+	}
+	return isConfirmed
 }
 
 func (r *replica) confirmReads(states []raft.ReadState) {
@@ -171,14 +225,8 @@ func (r *replica) confirmReads(states []raft.ReadState) {
 		return
 	}
 	for _, state := range states {
-		if len(state.RequestCtx) != 8 {
-			continue
-		}
-		id := binary.LittleEndian.Uint64(state.RequestCtx)
-		for i := range r.reads {
-			if batch := &r.reads[i]; batch.index == 0 && batch.id <= id && id <= r.lastReadID {
-				batch.index = state.Index
-			}
+		if len(state.RequestCtx) == 8 {
+			r.confirmReadsThrough(binary.LittleEndian.Uint64(state.RequestCtx), state.Index)
 		}
 	}
 	r.releaseReads()
@@ -188,7 +236,7 @@ func (r *replica) confirmReads(states []raft.ReadState) {
 // releaseReads queues the callbacks behind the entries that they wait for.
 func (r *replica) releaseReads() {
 	if len(r.reads) > 0 {
-		r.applyDeferredEntries()
+		r.releaseEntries()
 	}
 	for r.hasOpenMachine() && len(r.reads) > 0 && r.reads[0].index != 0 && r.reads[0].index <= r.machineIndex {
 		handle, callbacks := r.machine, r.reads[0].callbacks

@@ -12,7 +12,8 @@ import (
 
 // handleReady carries out everything that Raft has asked for.
 func (r *replica) handleReady() {
-	for r.node != nil && r.node.HasReady() {
+	for r.node != nil && !r.fastPath.isActive && r.node.HasReady() {
+		r.markCommittedAsApplied()
 		ready := r.node.Ready()
 		r.updateRaftState(&ready)
 		r.saveReady(&ready)
@@ -20,8 +21,6 @@ func (r *replica) handleReady() {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:
 				r.respondWhenDurable(m.Responses)
-			case pb.MsgStorageApply:
-				r.handleCommittedEntries(m)
 			case pb.MsgSnap:
 				r.sendSnapshot(ReplicaID(m.GetTo()), m.GetSnapshot().GetMetadata().GetIndex())
 			case pb.MsgApp:
@@ -35,11 +34,23 @@ func (r *replica) handleReady() {
 		if r.leadership != nil {
 			r.leadership.isProbing = false
 		}
+		r.applyCommittedEntries()
 		r.confirmReads(ready.ReadStates)
 		r.confirmReadsByProposal()
 		r.finishRecoveryIfCaughtUp()
 		r.applyCommittedConfigurations()
 	}
+}
+
+// markCommittedAsApplied keeps Raft from reading the committed entries; see apply.go. It must precede each Ready.
+func (r *replica) markCommittedAsApplied() raft.BasicStatus {
+	status := r.node.BasicStatus()
+	if status.GetCommit() > status.Applied {
+		m := new(raftMessageFields).reset(pb.MsgStorageApplyResp, ReplicaID(raft.LocalApplyThread), r.id, 0)
+		m.appendEntry(&pb.Entry{Index: status.Commit})
+		_ = r.node.Step(&m.message)
+	}
+	return status
 }
 
 func (r *replica) updateRaftState(ready *raft.Ready) {
@@ -48,6 +59,10 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	if count := len(ready.Entries); count > 0 {
+		// A write in flight no longer says how far the log is durable.
+		if firstIndex := ready.Entries[0].GetIndex(); firstIndex <= r.lastEntry.index {
+			r.durableIndex, r.logVersion = min(r.durableIndex, firstIndex-1), r.logVersion+1
+		}
 		r.lastEntry = entryID{ready.Entries[count-1].GetTerm(), ready.Entries[count-1].GetIndex()}
 	}
 	if ready.SoftState != nil {
@@ -68,18 +83,31 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 	r.retryReads()
 }
 
-// saveReady writes entries and votes. A new commit index alone is not worth an
-// fsync, but it goes with all entries: a replica that has a configuration entry
-// must know that the one before it is committed.
-func (r *replica) saveReady(ready *raft.Ready) {
-	if !ready.MustSync {
-		return
-	}
-	r.worker.batch.AppendEntries(r.slot.id, ready.Entries)
+// storeEntries appends to the log. The commit index goes with all entries: a replica
+// that has a configuration entry must know that the one before it is committed.
+func (r *replica) storeEntries(entries []*pb.Entry) {
+	last := entries[len(entries)-1]
+	r.lastEntry = entryID{last.GetTerm(), last.GetIndex()}
+	r.worker.batch.AppendEntries(r.slot.id, entries)
 	r.saveHardState()
+	r.lastWrite.lastIndex, r.lastWrite.logVersion = r.lastEntry.index, r.logVersion
+	r.addUnreleasedEntries(entries)
+	if l := r.leadership; l != nil {
+		for _, entry := range entries {
+			*l.getEndOffset(entry.GetIndex()) = *l.getEndOffset(entry.GetIndex() - 1) + uint32(len(entry.Data))
+		}
+	}
+}
+
+// saveReady writes entries and votes. A new commit index alone is not worth an fsync.
+func (r *replica) saveReady(ready *raft.Ready) {
 	if len(ready.Entries) == 0 {
+		if ready.MustSync {
+			r.saveHardState()
+		}
 		return
 	}
+	r.storeEntries(ready.Entries)
 	isChanged := r.dropPendingConfigurations(func(index uint64) bool { return index >= ready.Entries[0].GetIndex() })
 	for _, entry := range ready.Entries {
 		if entry.GetType() == pb.EntryNormal || entry.GetIndex() <= r.configuration.entry.index {
@@ -131,7 +159,7 @@ func (r *replica) adoptConfiguration(next *configuration) {
 	}
 	if r.node != nil {
 		for _, change := range previous.ListChangesTo(&next.Configuration) {
-			r.node.ApplyConfChange(change)
+			r.getNode().ApplyConfChange(change)
 		}
 		r.markDirty()
 	}

@@ -22,7 +22,7 @@ const (
 	placementDelayTicks                            = 4
 )
 
-// needsReplay reports whether the machine lacks entries that Raft will not deliver.
+// needsReplay reports whether the machine lacks entries that only the log holds.
 func (r *replica) needsReplay() bool {
 	return !r.isClosed && (r.machineState == machineRestarting || r.hasOpenMachine() && r.machineIndex < r.appliedIndex)
 }

@@ -22,7 +22,6 @@ const (
 	maxAppendBytes      = 256 << 10
 	maxInflightBytes    = 2 << 20
 	maxInflightMessages = 256
-	maxApplyingBytes    = 2 << 20
 )
 
 // raftLogger drops Raft's messages, which name neither group nor node. It still panics.
@@ -42,8 +41,9 @@ type replica struct {
 	replicaRecord
 
 	// node is nil while the replica takes no part in Raft: before a new machine is
-	// open, while it polls, and while its log is replaced by a snapshot.
-	node *raft.RawNode
+	// open, while it polls, and while its log is replaced by a snapshot. Call it through getNode.
+	node     *raft.RawNode
+	fastPath fastPath
 	// nodeGeneration changes when node stops, which invalidates work in flight for it.
 	nodeGeneration uint64
 	isDirty        bool
@@ -53,7 +53,7 @@ type replica struct {
 	// a probe's entries again. A node that was paused sends seconds of those at once.
 	isAnsweringHeartbeat bool
 
-	// These follow Raft as of the latest Ready, so they cover every message sent.
+	// These follow Raft as of the latest Ready, or the fast path, so they cover every message sent.
 	term, vote, commitIndex uint64
 	lastEntry               entryID
 	leader                  ReplicaID
@@ -63,10 +63,12 @@ type replica struct {
 	// lastWrite is the latest write that is not yet durable, or nil.
 	lastWrite                 *pendingWrite
 	durableConfigurationIndex uint64
+	// The entries up to durableIndex are durable. logVersion changes when entries are replaced. Both are valid while node is set.
+	durableIndex, logVersion uint64
 
 	applyState
-	deferredApply deferredApply
-	election      *election.Machine
+	releaseState
+	election *election.Machine
 	followerState
 	readState
 	recovery *recovery.Machine[ReplicaID]
@@ -81,7 +83,7 @@ func newReplica(w *worker, slot *groupSlot, record replicaRecord) *replica {
 	r.group = &Group{id: slot.id, worker: w, replica: r}
 	r.group.configuration.Store(record.configuration)
 	// A random start keeps a reply meant for an earlier process from confirming a read.
-	r.lastReadID = w.random.Uint64() >> 1
+	r.lastReadID = w.random.Uint64() >> 2
 	if record.isDiverged {
 		r.damage = errors.New("its digest differed from a majority's")
 	}
@@ -97,14 +99,14 @@ func (r *replica) startNodeIfPossible() {
 	}
 	// The machine may be ahead of the durable commit index. That does not make the
 	// log's entries up to there committed: the machine may come from a snapshot.
-	r.appliedIndex = r.commitIndex
+	r.appliedIndex, r.durableIndex = r.commitIndex, r.lastEntry.index
+	r.releaseState = releaseState{releasedIndex: r.commitIndex}
 	r.scheduleReplay()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.id), Storage: raftStorage{r.log, r}, Applied: r.appliedIndex, Logger: raftLogger,
 		HeartbeatTick: 1, ElectionTick: checkQuorumHeartbeats,
 		PreVote: true, CheckQuorum: true, AsyncStorageWrites: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxApplyingBytes,
 	})
 	if err != nil {
 		r.worker.host.fail(fmt.Errorf("group %d: start Raft: %w", r.slot.id, err))
@@ -119,7 +121,7 @@ func (r *replica) startNodeIfPossible() {
 
 // stopNode leaves Raft. For peers it is the same as a crash.
 func (r *replica) stopNode() {
-	r.node, r.leader, r.deferredApply = nil, 0, deferredApply{}
+	r.node, r.leader, r.fastPath, r.releaseState = nil, 0, fastPath{}, releaseState{}
 	r.nodeGeneration++
 	r.endLeadership()
 	r.publishStatus()
@@ -141,7 +143,7 @@ func (r *replica) markDirty() {
 
 // step ignores Raft's errors, which only say that a message was dropped.
 func (r *replica) step(m *pb.Message) {
-	_ = r.node.Step(m)
+	_ = r.getNode().Step(m)
 	r.markDirty()
 }
 
@@ -183,6 +185,10 @@ func (r *replica) handleMessage(m message) {
 			request := &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(m.from)), To: new(uint64(r.id)), Term: &body.term}
 			r.stepTermChange(request, election.ForcedTransfer{ElectionTicks: body.electionTicks})
 		}
+	case commitNotice:
+		r.handleCommitNotice(m.from, body)
+	case leadershipCheck:
+		r.handleLeadershipCheck(m.from, body)
 	case probe:
 		r.handleProbe(m.from, body)
 	case absent:
@@ -236,15 +242,19 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		if m.GetType() == pb.MsgAppResp && r.deferAcknowledgement(m) {
 			return
 		}
-		if r.leadership != nil && (m.GetReject() || m.GetType() == pb.MsgHeartbeatResp) {
-			r.leadership.isProbing = true
-		}
 	case pb.MsgReadIndex:
 		if !r.canConfirmReads() {
 			return
 		}
 	}
+	if r.handleOnFastPath(from, m) {
+		return
+	}
+	r.leaveFastPath()
 	r.isAnsweringHeartbeat = m.GetType() == pb.MsgHeartbeatResp
+	if r.leadership != nil && (r.isAnsweringHeartbeat || m.GetType() == pb.MsgAppResp && m.GetReject()) {
+		r.leadership.isProbing = true
+	}
 	r.step(m)
 	r.isAnsweringHeartbeat = false
 }

@@ -18,8 +18,8 @@ type scheduler interface {
 	getWallTime() time.Time
 	// wakeWorker has the worker's runRound called soon, and again at each deadline that it returns.
 	wakeWorker(*worker)
-	// runQueue has the queue's takeTasks and runTasks called once.
-	runQueue(*machineQueue)
+	// runQueues has each queue's takeTasks and runTasks called once.
+	runQueues(...*machineQueue)
 	startTask(func())
 	// sendSnapshot is an asynchronous Transport.SendSnapshot.
 	sendSnapshot(ctx context.Context, to NodeID, header []byte, writeBody func(io.Writer) error, done func(error))
@@ -72,7 +72,7 @@ func (s *liveScheduler) wakeWorker(w *worker) {
 	wait.Notify(w.wakeSignal)
 }
 
-func (s *liveScheduler) runQueue(queue *machineQueue) { s.applyPool.addQueue(queue) }
+func (s *liveScheduler) runQueues(queues ...*machineQueue) { s.applyPool.addQueues(queues) }
 
 func (s *liveScheduler) startTask(task func()) { go task() }
 

@@ -361,6 +361,12 @@ func (p *simulatedProcess) scheduleSync() {
 	})
 }
 
+func (p *simulatedProcess) runQueues(queues ...*machineQueue) {
+	for _, queue := range queues {
+		p.runQueue(queue)
+	}
+}
+
 func (p *simulatedProcess) runQueue(queue *machineQueue) {
 	maxDelay := p.simulator.maxDelay
 	if queue.hasLongTask {

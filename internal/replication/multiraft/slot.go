@@ -32,7 +32,7 @@ type tombstone struct {
 func (w *worker) getSlot(id GroupID) *groupSlot {
 	slot := w.slots[id]
 	if slot == nil {
-		slot = &groupSlot{id: id, queue: machineQueue{scheduler: w.host.scheduler}}
+		slot = &groupSlot{id: id, queue: machineQueue{worker: w}}
 		w.slots[id] = slot
 	}
 	return slot

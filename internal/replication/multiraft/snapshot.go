@@ -79,7 +79,7 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 		return
 	}
 	if p.reply.flags&flagDamaged != 0 && r.configuration.IsLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()) {
-		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		r.getNode().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
 	r.startSnapshot(p, minimumIndex)
@@ -90,7 +90,7 @@ func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
 	w, host, to := r.worker, r.worker.host, p.id
 	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
 		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
-		r.node.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+		r.getNode().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
 	p.isReceivingSnapshot, p.pinnedIndex, p.isCaughtUp = true, minimumIndex+1, false
@@ -113,7 +113,7 @@ func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
 				p.snapshotRetryTick = w.tickCount + rebuildRetryTicks
 			}
 			if r.findPeer(to) == p {
-				r.node.ReportSnapshot(uint64(to), status)
+				r.getNode().ReportSnapshot(uint64(to), status)
 			}
 		})
 	})

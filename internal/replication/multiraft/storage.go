@@ -23,6 +23,14 @@ func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return s.replica.getHardState(), s.replica.configuration.ToConfState(), nil
 }
 
+// LastIndex hides the entries of the fast path until they are replayed.
+func (s raftStorage) LastIndex() (uint64, error) {
+	if fastPath := s.replica.fastPath; fastPath.isActive {
+		return fastPath.nodeLastEntry.index, nil
+	}
+	return s.Group.LastIndex()
+}
+
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	if s.replica.isAnsweringHeartbeat {
 		maxBytes = 0 // One entry.

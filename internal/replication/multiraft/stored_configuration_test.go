@@ -27,7 +27,7 @@ func stopWithFourVoters(t *testing.T, isCommitted bool) *simulator {
 	context = appendIDs(wire.AppendUvarints(context, s.desiredVersion), s.desired[0])
 	s.dropMessage = func(m message) bool { return !isCommitted && isRaftMessage(m, pb.MsgAppResp) }
 	leader.worker.post(func() {
-		require.NoError(t, leader.node.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(target.id)), Context: context}))
+		require.NoError(t, leader.getNode().ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeAddNode.Enum(), NodeId: new(uint64(target.id)), Context: context}))
 		leader.handleReady()
 		leader.leadership.isAcceptingProposals = false
 	})

@@ -41,10 +41,10 @@ func (r *replica) stepTransfer(event transfer.Event) {
 	case transfer.NoAction:
 	case transfer.Start:
 		r.worker.logTransfer(view.Impairment, l.transfer.HasLinks(view))
-		r.node.TransferLeader(uint64(output.Target))
+		r.getNode().TransferLeader(uint64(output.Target))
 		r.markDirty()
 	case transfer.Abort:
-		r.node.TransferLeader(uint64(r.id)) // A transfer to itself aborts the one in progress.
+		r.getNode().TransferLeader(uint64(r.id)) // A transfer to itself aborts the one in progress.
 		r.resumeProposals()
 	case transfer.Force:
 		if previous != transfer.Forcing {

@@ -59,6 +59,12 @@ type worker struct {
 	spareInbox    []event
 	dirtyReplicas []*replica
 	packets       []packet
+	// outgoingMessage backs the Raft messages of the fast path.
+	outgoingMessage raftMessageFields
+	// readyQueues holds the machine queues that have got work since the last hand-off.
+	readyQueues     []*machineQueue
+	spareApplyTasks freeList[applyTask]
+	spareWrites     freeList[pendingWrite]
 
 	batch  raftlog.Batch
 	writes []*pendingWrite
@@ -141,6 +147,7 @@ func (w *worker) runRound() (deadline timestamp) {
 	w.runDeferredTicks()
 	w.handleInbox()
 	w.handleDirtyReplicas()
+	w.startReadyQueues()
 	if w.now >= w.nextTickAt {
 		w.tick(w.now)
 		w.handleDirtyReplicas()
@@ -152,6 +159,7 @@ func (w *worker) runRound() (deadline timestamp) {
 	w.sendBacklog()
 	w.sendPackets()
 	w.appendBatch()
+	w.startReadyQueues()
 
 	w.deferredUntil = w.findTickDeferral()
 	if len(w.replicas) == 0 {
@@ -252,5 +260,6 @@ func (w *worker) shutDown() {
 	for _, slot := range w.slots {
 		slot.queue.push(closing.add())
 	}
+	w.startReadyQueues()
 	closing.finish()
 }

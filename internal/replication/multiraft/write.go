@@ -10,10 +10,13 @@ import (
 type pendingWrite struct {
 	replica *replica
 	// responses are Raft's, and valid only for nodeGeneration.
-	responses      []*pb.Message
-	nodeGeneration uint64
-	callbacks      []func()
-	roundNumber    uint64
+	responses       []*pb.Message
+	nodeGeneration  uint64
+	acknowledgement acknowledgement
+	// lastIndex, unless 0, is that of the last entry that the write has added at logVersion.
+	lastIndex, logVersion uint64
+	callbacks             []func()
+	roundNumber           uint64
 }
 
 // beginWrite returns this round's write, which is durable together with everything
@@ -21,7 +24,8 @@ type pendingWrite struct {
 func (r *replica) beginWrite() *pendingWrite {
 	w := r.worker
 	if write := r.lastWrite; write == nil || write.roundNumber != w.roundNumber {
-		r.lastWrite = &pendingWrite{replica: r, roundNumber: w.roundNumber}
+		r.lastWrite = w.spareWrites.take()
+		r.lastWrite.replica, r.lastWrite.roundNumber = r, w.roundNumber
 		w.writes = append(w.writes, r.lastWrite)
 	}
 	return r.lastWrite
@@ -63,10 +67,14 @@ func (r *replica) respondWhenDurable(responses []*pb.Message) {
 
 func (r *replica) deliverResponses(responses []*pb.Message) {
 	for _, m := range responses {
-		if ReplicaID(m.GetTo()) == r.id {
-			r.step(m)
-		} else {
+		switch {
+		case ReplicaID(m.GetTo()) != r.id:
 			r.sendRaftMessage(m)
+		case r.fastPath.isActive && m.GetType() == pb.MsgStorageAppendResp:
+			_ = r.node.Step(m) // It only releases Raft's copies of the entries.
+		case r.fastPath.isActive && m.GetType() == pb.MsgAppResp: // durableIndex says the same.
+		default:
+			r.step(m)
 		}
 	}
 }
@@ -75,8 +83,18 @@ func (r *replica) finishWrite(write *pendingWrite) {
 	if r.lastWrite == write {
 		r.lastWrite = nil
 	}
-	if r.node != nil && write.nodeGeneration == r.nodeGeneration {
-		r.deliverResponses(write.responses)
+	if r.node != nil {
+		if write.logVersion == r.logVersion {
+			r.durableIndex = max(r.durableIndex, write.lastIndex)
+		}
+		r.sendAcknowledgement(write.acknowledgement)
+		if write.nodeGeneration == r.nodeGeneration {
+			r.deliverResponses(write.responses)
+		}
+		if r.fastPath.isActive && r.leadership != nil {
+			r.advanceLeaderCommit()
+		}
+		r.applyCommittedEntries()
 	}
 	for _, callback := range write.callbacks {
 		callback()
@@ -98,6 +116,8 @@ func (w *worker) appendBatch() {
 			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)
 			for _, write := range writes {
 				write.replica.finishWrite(write)
+				*write = pendingWrite{}
+				w.spareWrites.put(write)
 			}
 		})
 	})
