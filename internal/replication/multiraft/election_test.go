@@ -130,7 +130,7 @@ func TestSimultaneousCampaignsElectThePreferredNode(t *testing.T) {
 	for _, node := range s.nodes {
 		s.start(node.id)
 	}
-	s.runFor(tickInterval / 2)
+	s.runFor(maxWakeDelay) // No election timer has expired yet.
 	for _, node := range s.nodes {
 		r := s.findReplica(node.id, 0)
 		r.worker.post(r.campaign)

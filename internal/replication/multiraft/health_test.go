@@ -40,7 +40,8 @@ var halfDeadFaults = map[string]halfDeadFault{
 		s.repeatFor(duration, 1400*time.Millisecond, func() { node.diskStalledUntil = s.now + 1200*time.Millisecond })
 	}},
 	"slow disk": {"syncing the log", func(s *simulator, node *simulatedNode, duration time.Duration) {
-		setFor(s, duration, &node.syncDuration, 50*time.Millisecond, 2*time.Millisecond)
+		// The limit is about 67 ms, since the peers' syncs take up to 3.
+		setFor(s, duration, &node.minSyncDuration, 70*time.Millisecond, 0)
 	}},
 	"stalled state machine": {"applying an entry", func(s *simulator, node *simulatedNode, duration time.Duration) {
 		node.applyStalledUntil = s.now + duration

@@ -31,6 +31,8 @@ var (
 	randomStream = flag.Uint64("simulation.stream", 1, "the random stream of every seed; each value gives every test another schedule")
 )
 
+const maxWakeDelay = 100 * time.Microsecond
+
 type simulatedEvent struct {
 	time     time.Duration
 	sequence uint64
@@ -103,7 +105,8 @@ type simulatedNode struct {
 	// process is nil while the node is down.
 	process                       *simulatedProcess
 	pausedUntil, diskStalledUntil time.Duration
-	syncDuration                  time.Duration
+	// A sync takes syncDuration on average, and at least minSyncDuration.
+	syncDuration, minSyncDuration time.Duration
 	applyStalledUntil             time.Duration
 	// retransmissionRate is the share of the node's packets, in either direction, that block their link for 200 ms.
 	retransmissionRate float64
@@ -325,7 +328,7 @@ func (p *simulatedProcess) getTime() time.Time {
 }
 
 func (p *simulatedProcess) wakeWorker(w *worker) {
-	p.scheduleRound(w, p.simulator.drawDuration(100*time.Microsecond))
+	p.scheduleRound(w, p.simulator.drawDuration(maxWakeDelay))
 }
 
 func (p *simulatedProcess) scheduleRound(w *worker, delay time.Duration) {
@@ -355,7 +358,7 @@ func (p *simulatedProcess) scheduleSync() {
 	}
 	p.isSyncPending = true
 	duration := p.node.syncDuration/2 + p.simulator.drawDuration(p.node.syncDuration)
-	p.schedule(max(duration, p.node.diskStalledUntil-p.simulator.now), func() {
+	p.schedule(max(duration, p.node.minSyncDuration, p.node.diskStalledUntil-p.simulator.now), func() {
 		p.isSyncPending = false
 		require.NoError(p.simulator.t, p.log.Sync())
 	})
