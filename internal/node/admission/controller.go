@@ -59,6 +59,8 @@ func (s stageSamples) getMean() time.Duration {
 // The zero value and nil report an idle node. It is safe for concurrent use, and reading takes no lock.
 type Controller struct {
 	delay, updatedAtUnixMs atomic.Int64
+	// busyShardRate is the median replica's writes per second while the cluster is busy, and otherwise 0; see RateSampler.
+	busyShardRate atomic.Int64
 
 	mutex   sync.Mutex // Guards samples, and serializes the updates of the fields above.
 	samples [stageCount]stageSamples
@@ -117,7 +119,37 @@ const ManyMessages = math.MaxInt32
 
 // GetInterval returns the time between two rounds of messageCount messages: what the budget requires, within
 // cadence. Longer intervals free CPU and disk, so the feedback is negative.
+// In a busy cluster the budget counts as spent.
 func (c *Controller) GetInterval(now time.Time, cadence Cadence, messageCount int) time.Duration {
+	if c.getBusyShardRate() > 0 {
+		messageCount = ManyMessages
+	}
+	return c.getBudgetInterval(now, cadence, messageCount)
+}
+
+// windowCadence is that of log entries.
+var windowCadence = Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
+
+// fullEntryWriteCount writes outweigh the fixed cost of their entry, so waiting for more would only add latency.
+const fullEntryWriteCount = 64
+
+// GetBatchWindow is GetInterval for log entries.
+func (c *Controller) GetBatchWindow(now time.Time, messageCount int) time.Duration {
+	window := c.getBudgetInterval(now, windowCadence, messageCount)
+	if rate := c.getBusyShardRate(); rate > 0 {
+		return max(window, min(fullEntryWriteCount*time.Second/time.Duration(rate), windowCadence.Busy))
+	}
+	return window
+}
+
+func (c *Controller) getBusyShardRate() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.busyShardRate.Load()
+}
+
+func (c *Controller) getBudgetInterval(now time.Time, cadence Cadence, messageCount int) time.Duration {
 	cost := float64(messageCount) * float64(messageCost) * (1 + c.getPressure(now)*(maxCostFactor-1))
 	stretch := max(float64(c.GetQueueingDelay(now))/float64(stretchDelay), 1)
 	return min(time.Duration(min(cost, float64(cadence.Busy)*stretch)), cadence.Overloaded)

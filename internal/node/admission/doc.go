@@ -8,6 +8,8 @@
 //   - Roots, doorbell frames, live diffs and log entries are batched for longer (Controller.GetInterval).
 //   - Writes are refused once they would wait for MaxWriteDelay.
 //
+// A RateSampler has them batched in any busy cluster too, however many nodes share its load.
+//
 // A Budget bounds the memory that the node holds for its clients.
 //
 // Controller reads no clock and starts no goroutine, so simulations drive it directly.

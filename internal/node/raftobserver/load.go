@@ -22,5 +22,5 @@ func (l Load) ObserveQueueing(now time.Time, stage observer.Stage, delay time.Du
 
 // GetRoundInterval implements observer.Load.
 func (l Load) GetRoundInterval(now time.Time, messageCount int) time.Duration {
-	return l.Controller.GetInterval(now, admission.Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}, messageCount)
+	return l.Controller.GetBatchWindow(now, messageCount)
 }

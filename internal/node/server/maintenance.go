@@ -14,6 +14,7 @@ const maintenanceInterval = time.Second
 // runMaintenance watches the disk and the memory until ctx ends.
 func (n *node) runMaintenance(ctx context.Context) {
 	go runDiskProbes(ctx, n.fs.FS, n.config.DataDirectory, n.fail)
+	go n.sampleWriteRates(ctx)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	var memory goheap.IdleReleaser

@@ -76,14 +76,33 @@ func Plan(cluster *Cluster) {
 	p.planRelays()
 }
 
+const (
+	// From minCopysetNodeFactor nodes per replica of a shard on, shards are placed in copysets.
+	minCopysetNodeFactor = 8
+	// A node's set of peers changes after replicasPerCopyset of its replicas.
+	replicasPerCopyset = 32
+)
+
 // PlaceShards returns the initial nodes of each shard. nodes must hold at least replicaCount live nodes.
+//
+// Equally loaded nodes are taken in the order of a random permutation. A small cluster draws one for each shard, so that all
+// nodes share in a failover. A large one keeps it for many shards, which gives a node few peers: it pays for each with
+// packets and wake-ups in every round, whatever the number of shards that they share.
 func PlaceShards(nodes []Node, shardCount, replicaCount int) [][]uint32 {
 	p := newPlan(&Cluster{Nodes: nodes, Shards: make([]Group, shardCount)})
-	// Equally loaded nodes are taken in random order, so that a node's shards have many different
-	// peers to take over their leadership.
+	permutation, shardsPerPermutation := slices.Clone(p.receivers), 1
+	if len(permutation) >= minCopysetNodeFactor*replicaCount {
+		shardsPerPermutation = len(permutation) * replicasPerCopyset / replicaCount
+	}
 	random := rand.New(rand.NewPCG(uint64(shardCount), uint64(len(nodes))))
 	for shard := range p.Shards {
-		random.Shuffle(len(p.receivers), func(i, j int) { p.receivers[i], p.receivers[j] = p.receivers[j], p.receivers[i] })
+		if shardsPerPermutation == 1 {
+			copy(permutation, p.receivers)
+		}
+		if shard%shardsPerPermutation == 0 {
+			random.Shuffle(len(permutation), func(i, j int) { permutation[i], permutation[j] = permutation[j], permutation[i] })
+		}
+		copy(p.receivers, permutation)
 		p.sortReceivers()
 		var chosen []uint32
 		for range replicaCount {

@@ -644,3 +644,17 @@ func BenchmarkIdleRound(b *testing.B) {
 		Plan(&s.Cluster)
 	}
 }
+
+func TestLargeClusterGivesEachNodeFewPeers(t *testing.T) {
+	for _, c := range []struct{ nodes, zones, maxMeanPeerCount int }{{24, 3, 4}, {50, 1, 4}, {135, 1, 2}, {192, 3, 2}, {200, 10, 5}} {
+		s, pairs := newSimulation(t, c.nodes, c.zones, 512, 3), map[[2]uint32]bool{}
+		for _, shard := range s.Shards {
+			for _, id := range shard.Nodes {
+				for _, peer := range removeID(shard.Nodes, id) {
+					pairs[[2]uint32{id, peer}] = true
+				}
+			}
+		}
+		assert.LessOrEqual(t, len(pairs), c.maxMeanPeerCount*c.nodes, "%+v", c)
+	}
+}
