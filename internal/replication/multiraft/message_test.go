@@ -38,7 +38,7 @@ func newSampleMessages() (messages []message) {
 	}
 	for _, body := range []messageBody{
 		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 6},
-		absent{}, campaignRequest{3, 40}, probe{probeResult, 3, 5, 2}, padding(4), healthProbe{1, 2}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
+		absent{}, commitNotice{3, 8}, leadershipCheck{3, 7, true}, campaignRequest{3, 40}, probe{probeResult, 3, 5, 2}, padding(4), healthProbe{1, 2}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
 		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, []recovery.Notice[ReplicaID]{{ID: 3, Number: 9}}},
 	} {
 		messages = append(messages, message{MetadataGroup, 1, 2, 8, 9, body})
