@@ -23,8 +23,8 @@ import (
 
 const (
 	defaultMaxLogBytes = 4 << 30
-	maxWorkerCount     = 2
-	coresPerWorker     = 8
+	maxWorkerCount     = 4
+	coresPerWorker     = 4
 )
 
 // Config holds the dependencies of a Host. Close the Host before its Log and Transport.
@@ -127,7 +127,7 @@ func newHost(config Config, scheduler scheduler, workerCount int, seed uint64, o
 	if err != nil {
 		return nil, err
 	}
-	if err := h.markUnprovenReplicas(records, rand.New(rand.NewPCG(seed, maxWorkerCount))); err != nil {
+	if err := h.markUnprovenReplicas(records, rand.New(rand.NewPCG(seed, uint64(workerCount)))); err != nil {
 		return nil, err
 	}
 	h.stopped, h.cancel = context.WithCancelCause(context.Background())
@@ -264,8 +264,8 @@ func (h *Host) convertTimestamp(t timestamp) time.Time {
 }
 
 // appendToLog calls onDurable after the batch is durable, or else fails the host.
-func (h *Host) appendToLog(batch *raftlog.Batch, onDurable func()) {
-	h.config.Log.Append(batch, func(err error) {
+func (h *Host) appendToLog(batch *raftlog.Batch, syncDelay time.Duration, onDurable func()) {
+	h.config.Log.AppendWithDelay(batch, syncDelay, func(err error) {
 		if err != nil {
 			h.fail(fmt.Errorf("write-ahead log: %w", err))
 			return

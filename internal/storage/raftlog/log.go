@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,7 +23,9 @@ type Log struct {
 	diskState     DiskState
 	directoryLock io.Closer
 
-	syncSignal        chan struct{}
+	syncSignal chan struct{}
+	// syncTimer runs while pending.hasTimer.
+	syncTimer         *time.Timer
 	maintenanceSignal chan struct{}
 	stopSignal        chan struct{}
 	workers           sync.WaitGroup
@@ -116,7 +119,11 @@ func (log *Log) GetNodeMetadata() []byte {
 //
 // A batch that violates a precondition of its methods fails the log. The caller
 // bounds the bytes in flight, through Raft's flow control and Stats.PendingBytes.
-func (log *Log) Append(batch *Batch, done func(error)) {
+func (log *Log) Append(batch *Batch, done func(error)) { log.AppendWithDelay(batch, 0, done) }
+
+// AppendWithDelay is Append for a caller that expects further batches within delay. The fsync
+// starts after the delay of the first batch that waits for it, or with a batch that has none.
+func (log *Log) AppendWithDelay(batch *Batch, delay time.Duration, done func(error)) {
 	log.mutex.Lock()
 	closed := log.closed
 	if !closed {
@@ -126,6 +133,12 @@ func (log *Log) Append(batch *Batch, done func(error)) {
 		}
 	}
 	needsSync := done != nil || len(log.pending.buffer) > maxDeferredBytes
+	if needsSync && delay > 0 && !closed {
+		if !log.pending.hasTimer {
+			log.syncTimer.Reset(delay)
+		}
+		log.pending.hasTimer, needsSync = true, false
+	}
 	log.mutex.Unlock()
 	batch.clearRecords()
 
@@ -293,10 +306,12 @@ func (log *Log) closeFiles() error {
 	return errors.Join(err, log.directoryLock.Close())
 }
 
-// runWorker calls work after each signal, until Close.
-func (log *Log) runWorker(signal chan struct{}, work func()) {
+// runWorker calls work after each signal or timeout, until Close.
+func (log *Log) runWorker(signal chan struct{}, timeout <-chan time.Time, work func()) {
 	for {
 		select {
+		case <-timeout:
+			work()
 		case <-signal:
 			work()
 		case <-log.stopSignal:
