@@ -14,8 +14,9 @@ import (
 const (
 	// maxInboxMessages bounds an inbox; Raft's flow control bounds the messages' bytes.
 	maxInboxMessages = 1 << 16
-	// maxPacketBytes is the size at which a packet is sent before the round ends.
-	maxPacketBytes = 512 << 10
+	// maxPacketBytes is the size at which a packet is sent before the round ends. Its buffers then stay in the processor's
+	// cache, and the receiver works on it while the round goes on.
+	maxPacketBytes = 192 << 10
 )
 
 // event is a message if run is nil.

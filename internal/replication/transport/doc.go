@@ -5,8 +5,8 @@
 //
 // [GRPC] keeps one link per peer and [Class]. A link dials on first use, owns one
 // TCP connection with one stream, and stops when idle, so cost follows the peers
-// in use and not the cluster size. Messages queued during one gRPC send form the
-// next batch.
+// in use and not the cluster size. Send writes to the socket itself. Only messages
+// that wait for a connection or for flow control are queued, and form batches.
 //
 // Failure detection never waits for TCP's retransmission timers:
 //

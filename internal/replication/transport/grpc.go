@@ -163,7 +163,7 @@ func (t *GRPC) getPeer(id NodeID) *peer {
 
 // Send implements Transport.
 func (t *GRPC) Send(to NodeID, class Class, message []byte) bool {
-	queued := t.getPeer(to).links[class].enqueueMessage(message)
+	queued := t.getPeer(to).links[class].sendMessage(message)
 	if !queued {
 		t.counters.droppedMessages.Add(1)
 	}

@@ -1,10 +1,10 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -25,8 +25,8 @@ const (
 	maxTicksPerWake = 4
 	// backoffDecayTicks in which the base timeout sufficed halve a raised timeout.
 	backoffDecayTicks = 100
-	// maxQueueGrowthBytes is the size beyond which a queue's buffer is not enlarged for a further message.
-	maxQueueGrowthBytes = 2 << 20
+	// queuedMessageOverheadBytes is the memory that a queued message takes beyond its bytes.
+	queuedMessageOverheadBytes = 32
 	// minSessionLifetime paces the redialling of a peer that breaks every stream.
 	minSessionLifetime = 50 * time.Millisecond
 )
@@ -43,16 +43,6 @@ var classLimits = [classCount]struct {
 	Probe:   {queueBytes: 1 << 20, backoffShift: 2},
 }
 
-// messageQueue holds concatenated messages.
-type messageQueue struct {
-	data       []byte
-	endOffsets []int
-}
-
-func (q *messageQueue) getSizeBytes() int {
-	return len(q.data) + len(q.endOffsets)*messageOverheadBytes
-}
-
 // link is the sending side of one class to one peer. While it is in use, one
 // goroutine (run) owns its sessions.
 type link struct {
@@ -65,13 +55,12 @@ type link struct {
 	suspectSignal chan struct{}
 	meter         bulkMeter
 
-	// mutex precedes GRPC.mutex, and is never held during I/O or handler calls.
+	// mutex precedes GRPC.mutex and session.mutex, and is never held during blocking I/O or handler calls.
 	mutex sync.Mutex
-	// sealedQueues precede queue. A backlog grows by adding one, so that it is never copied.
-	sealedQueues []messageQueue
-	sealedBytes  int
-	queue        messageQueue
-	isRunning    bool
+	// queue holds copies of the messages that wait for a session or for its flow control.
+	queue       [][]byte
+	queuedBytes int
+	isRunning   bool
 	// isUsed is set by each use and cleared by each tick; idleTicks counts the rest.
 	isUsed    bool
 	idleTicks int
@@ -79,44 +68,38 @@ type link struct {
 	session *session
 }
 
-func (l *link) enqueueMessage(message []byte) bool {
-	size := len(message)
+// sendMessage writes on the caller's goroutine unless the link has a backlog.
+func (l *link) sendMessage(message []byte) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	queue := &l.queue
-	wasEmpty := len(queue.endOffsets) == 0
-	queuedBytes := l.sealedBytes + queue.getSizeBytes()
-	if !l.activateLocked() || size > MaxMessageBytes || (!wasEmpty && queuedBytes+size > classLimits[l.class].queueBytes) {
+	if !l.activateLocked() || len(message) > MaxMessageBytes || len(l.queue) > 0 && l.queuedBytes+len(message) > classLimits[l.class].queueBytes {
 		return false
 	}
-	if required := len(queue.data) + size; !wasEmpty && required > max(cap(queue.data), maxQueueGrowthBytes) {
-		l.sealedQueues, l.sealedBytes = append(l.sealedQueues, *queue), queuedBytes
-		*queue = messageQueue{data: make([]byte, 0, max(size, maxQueueGrowthBytes))}
-	}
-	queue.data = append(queue.data, message...)
-	queue.endOffsets = append(queue.endOffsets, len(queue.data))
-	if wasEmpty && l.session != nil {
-		wait.Notify(l.session.writeSignal)
+	if len(l.queue) == 0 && l.canWriteLocked() {
+		l.session.writeBatch(message)
+	} else {
+		l.queue, l.queuedBytes = append(l.queue, bytes.Clone(message)), l.queuedBytes+len(message)+queuedMessageOverheadBytes
 	}
 	return true
 }
 
-// swapQueue exchanges the oldest queue for an empty one, unless session was replaced.
-func (l *link) swapQueue(session *session, empty messageQueue) messageQueue {
+func (l *link) canWriteLocked() bool {
+	return l.session != nil && l.session.ctx.Err() == nil && l.session.sender.IsWritable()
+}
+
+// drainQueue writes as much as the session's flow control allows. Its Sender calls it again when that is more.
+func (l *link) drainQueue() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.session != session {
-		return empty
+	for len(l.queue) > 0 && l.canWriteLocked() {
+		count, batchBytes := 0, 0
+		for ; count < len(l.queue) && (count == 0 || batchBytes+len(l.queue[count]) <= maxBatchBytes); count++ {
+			batchBytes += len(l.queue[count]) + queuedMessageOverheadBytes
+		}
+		l.session.writeBatch(l.queue[:count]...)
+		clear(l.queue[:count])
+		l.queue, l.queuedBytes = l.queue[count:], l.queuedBytes-batchBytes
 	}
-	if len(l.sealedQueues) > 0 {
-		oldest := l.sealedQueues[0]
-		l.sealedQueues, l.sealedBytes = slices.Delete(l.sealedQueues, 0, 1), l.sealedBytes-oldest.getSizeBytes()
-		wait.Notify(session.writeSignal)
-		return oldest
-	}
-	queue := l.queue
-	l.queue = empty
-	return queue
 }
 
 // activateLocked records a use and starts the link. It fails after Close.
@@ -137,11 +120,12 @@ func (l *link) activate() {
 
 func (l *link) setSession(session *session) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	l.session = session
-	if session != nil {
-		wait.Notify(session.writeSignal)
+	if session != nil && len(l.queue) == 0 {
+		session.writeBatch() // The first probe.
 	}
+	l.mutex.Unlock()
+	l.drainQueue()
 }
 
 // discardQueue drops the queued messages, which would be stale on delivery.
@@ -152,10 +136,8 @@ func (l *link) discardQueue() {
 }
 
 func (l *link) discardQueueLocked() {
-	for _, queue := range append(l.sealedQueues, l.queue) {
-		l.transport.counters.droppedMessages.Add(uint64(len(queue.endOffsets)))
-	}
-	l.sealedQueues, l.sealedBytes, l.queue = nil, 0, messageQueue{}
+	l.transport.counters.droppedMessages.Add(uint64(len(l.queue)))
+	l.queue, l.queuedBytes = nil, 0
 }
 
 // stopIfIdle counts tickCount ticks. It stops the link if that was unused for timeout,

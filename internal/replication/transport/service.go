@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 var (
@@ -94,26 +96,29 @@ func (s *service) StreamMessages(stream peerpb.Transport_StreamMessagesServer) e
 }
 
 func (t *GRPC) receiveBatches(stream peerpb.Transport_StreamMessagesServer, opening *peerpb.TransportBatch, order *inboundOrder) (hasDelivered bool, err error) {
-	batch := &peerpb.TransportBatch{AcknowledgementRequested: true}
-	for {
-		if batch.AcknowledgementRequested {
-			if err := stream.Send(&peerpb.TransportAcknowledgement{}); err != nil {
-				return hasDelivered, err
-			}
+	if err := stream.Send(&peerpb.TransportAcknowledgement{}); err != nil {
+		return false, err
+	}
+	sender, batch := rpc.NewSender(stream, nil), new(peerpb.TransportBatch)
+	err = rpc.ReceiveEach(stream, func(encoded []byte) error {
+		// Decoding appends to the reused batch. Its messages alias the copy, since the handler retains them.
+		clear(batch.Messages)
+		batch.Messages, batch.AcknowledgementRequested = batch.Messages[:0], false
+		if err := batch.UnmarshalVTUnsafe(bytes.Clone(encoded)); err != nil {
+			return status.Errorf(codes.InvalidArgument, "decode a batch of %d bytes: %v", len(encoded), err)
 		}
 		if len(batch.Messages) > 0 {
 			if !t.deliverMessages(opening, order, batch.Messages, !hasDelivered) {
-				return hasDelivered, errSuperseded
+				return errSuperseded
 			}
 			hasDelivered = true
 		}
-		// The codec appends to the reused batch.
-		clear(batch.Messages)
-		batch.Messages, batch.AcknowledgementRequested = batch.Messages[:0], false
-		if err := stream.RecvMsg(batch); err != nil {
-			return hasDelivered, err
+		if batch.AcknowledgementRequested {
+			return sender.Send() // An acknowledgement has no fields.
 		}
-	}
+		return nil
+	})
+	return hasDelivered, err
 }
 
 // deliverMessages returns false if the stream is superseded. A stream's first

@@ -2,26 +2,27 @@ package transport
 
 import (
 	"context"
-	"errors"
-	"io"
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
-	// maxBatchBytes bounds a gRPC message, unless it holds a single message.
+	// maxBatchBytes bounds a batch, unless it holds a single message.
 	maxBatchBytes = 512 << 10
-	// messageOverheadBytes is an upper bound on a message's protobuf tag and length.
-	messageOverheadBytes = 5
-	// maxIdleBufferBytes bounds the queue buffers kept for reuse.
-	maxIdleBufferBytes = 4 << 20
+
+	// The fields of a peerpb.TransportBatch after the first, which writeBatch encodes without copying the messages.
+	messagesField                 = 5
+	acknowledgementRequestedField = 6
 
 	// A batch is a probe, which the receiver acknowledges, if probeInterval or
-	// probeBytes have passed since the last. probeBytes is below gRPC's write quota of
-	// 64 KiB, so a blocked writer always has a probe outstanding.
+	// probeBytes have passed since the last. probeBytes is below frame.MaxWritableBytes,
+	// so a link with a backlog always has a probe outstanding.
 	probeInterval = 200 * time.Millisecond
 	probeBytes    = 32 << 10
 
@@ -44,12 +45,13 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
-	writeSignal    chan struct{}
-	closeSignal    chan struct{}
 	progressSignal chan struct{} // an acknowledgement arrived
 
-	// These belong to the writer goroutine.
-	batch         peerpb.TransportBatch
+	// link.mutex guards these.
+	sender *rpc.Sender
+	// parts and headers are the buffers of writeBatch.
+	parts         [][]byte
+	headers       []byte
 	lastProbeTime time.Time
 	unprobedBytes int
 
@@ -66,7 +68,7 @@ func openSession(handshakeContext context.Context, link *link, connection *peerC
 	t := link.transport
 	s := &session{
 		link: link, connection: connection, startTime: time.Now(),
-		writeSignal: make(chan struct{}, 1), closeSignal: make(chan struct{}), progressSignal: make(chan struct{}, 1),
+		progressSignal: make(chan struct{}, 1),
 	}
 	s.overdueTimer = time.NewTimer(tickInterval)
 	s.ctx, s.cancel = context.WithCancelCause(t.lifetime)
@@ -89,33 +91,23 @@ func openSession(handshakeContext context.Context, link *link, connection *peerC
 		s.cancel(err)
 		return nil, context.Cause(s.ctx)
 	}
+	s.sender = rpc.NewSender(s.stream, link.drainQueue)
 	return s, nil
 }
 
 func (s *session) start() {
-	s.link.transport.tasks.Go(func() { s.cancel(s.readAcknowledgements()) })
-	s.link.transport.tasks.Go(func() {
-		// After io.EOF the reader has the stream's status.
-		if err := s.writeBatches(); err != nil && !errors.Is(err, io.EOF) {
-			s.cancel(err)
-		}
-	})
+	s.link.transport.tasks.Go(func() { s.cancel(rpc.ReceiveEach(s.stream, s.handleAcknowledgement)) })
 }
 
-func (s *session) readAcknowledgements() error {
-	var acknowledgement peerpb.TransportAcknowledgement
-	for {
-		if err := s.stream.RecvMsg(&acknowledgement); err != nil {
-			return err
-		}
-		s.mutex.Lock()
-		s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]
-		if len(s.probeSizes) == 0 {
-			s.overdueTimer.Stop()
-		}
-		s.mutex.Unlock()
-		wait.Notify(s.progressSignal)
+func (s *session) handleAcknowledgement([]byte) error {
+	s.mutex.Lock()
+	s.probeSizes = s.probeSizes[min(1, len(s.probeSizes)):]
+	if len(s.probeSizes) == 0 {
+		s.overdueTimer.Stop()
 	}
+	s.mutex.Unlock()
+	wait.Notify(s.progressSignal)
+	return nil
 }
 
 // checkProgress reports whether a probe is outstanding and no acknowledgement
@@ -140,77 +132,48 @@ func (s *session) hasOutstandingProbe() bool {
 	return len(s.probeSizes) > 0
 }
 
-func (s *session) writeBatches() error {
-	var queue messageQueue
-	for {
-		select {
-		case <-s.writeSignal:
-		case <-s.closeSignal:
-			return s.stream.CloseSend()
-		case <-s.ctx.Done():
-			return nil
-		}
-		queue = s.link.swapQueue(s, queue)
-		if err := s.writeQueue(queue); err != nil {
-			return err
-		}
-		queue = (messageQueue{queue.data[:0], queue.endOffsets[:0]})
-		if cap(queue.data) > maxIdleBufferBytes {
-			queue = messageQueue{}
-		}
+// writeBatch requires link.mutex, and never blocks. After a failure the reader of the acknowledgements has the stream's status.
+func (s *session) writeBatch(messages ...[]byte) {
+	parts, headers, batchBytes := s.parts[:0], s.headers[:0], 0
+	for _, message := range messages {
+		start := len(headers)
+		headers = protowire.AppendVarint(protowire.AppendTag(headers, messagesField, protowire.BytesType), uint64(len(message)))
+		parts, batchBytes = append(parts, headers[start:], message), batchBytes+len(headers)-start+len(message)
 	}
-}
-
-func (s *session) writeQueue(queue messageQueue) error {
-	batchBytes, start := 0, 0
-	for _, end := range queue.endOffsets {
-		size := end - start + messageOverheadBytes
-		if batchBytes > 0 && batchBytes+size > maxBatchBytes {
-			if err := s.writeBatch(batchBytes); err != nil {
-				return err
-			}
-			batchBytes = 0
-		}
-		s.batch.Messages = append(s.batch.Messages, queue.data[start:end])
-		batchBytes, start = batchBytes+size, end
-	}
-	return s.writeBatch(batchBytes)
-}
-
-// writeBatch sends and empties s.batch. An empty batch is sent only as a probe.
-func (s *session) writeBatch(batchBytes int) error {
-	batch := &s.batch
 	s.unprobedBytes += batchBytes
-	batch.AcknowledgementRequested = s.unprobedBytes >= probeBytes || time.Since(s.lastProbeTime) >= probeInterval
-	if batch.AcknowledgementRequested {
-		s.mutex.Lock()
-		s.probeSizes = append(s.probeSizes, s.unprobedBytes)
-		if len(s.probeSizes) == 1 {
-			s.overdueTimer.Reset(tickInterval)
-		}
-		s.mutex.Unlock()
-		s.lastProbeTime, s.unprobedBytes = time.Now(), 0
-	} else if batchBytes == 0 {
-		return nil
+	now := time.Now()
+	if s.unprobedBytes >= probeBytes || now.Sub(s.lastProbeTime) >= probeInterval {
+		start := len(headers)
+		headers = protowire.AppendVarint(protowire.AppendTag(headers, acknowledgementRequestedField, protowire.VarintType), 1)
+		parts = append(parts, headers[start:])
+		s.recordProbe(now)
 	}
 	counters := &s.link.transport.counters
 	counters.sentBatches.Add(1)
-	counters.sentMessages.Add(uint64(len(batch.Messages)))
+	counters.sentMessages.Add(uint64(len(messages)))
 	counters.sentBytes.Add(uint64(batchBytes))
 	if batchBytes > largeBatchBytes {
-		s.link.meter.largeBatchSentAt.Store(new(time.Now()))
+		s.link.meter.largeBatchSentAt.Store(new(now))
 	}
-	// The codec copies the messages before Send returns.
-	err := s.stream.Send(batch)
-	clear(batch.Messages)
-	batch.Messages = batch.Messages[:0]
-	return err
+	_ = s.sender.Send(parts...)
+	clear(parts)
+	s.parts, s.headers = parts, headers
+}
+
+func (s *session) recordProbe(now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.probeSizes = append(s.probeSizes, s.unprobedBytes)
+	if len(s.probeSizes) == 1 {
+		s.overdueTimer.Reset(tickInterval)
+	}
+	s.lastProbeTime, s.unprobedBytes = now, 0
 }
 
 // closeGracefully half-closes the stream first, so that the receiver does not
 // suspect a crash.
 func (s *session) closeGracefully() {
-	close(s.closeSignal)
+	_ = s.stream.CloseSend()
 	select {
 	case <-s.ctx.Done():
 	case <-time.After(gracefulCloseTimeout):
