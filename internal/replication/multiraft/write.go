@@ -89,12 +89,12 @@ func (r *replica) finishWrite(write *pendingWrite) {
 		if write.logVersion == r.logVersion {
 			r.durableIndex = max(r.durableIndex, write.lastIndex)
 		}
+		if r.fastPath.isActive && r.leadership != nil {
+			r.advanceLeaderCommit()
+		}
 		r.sendAcknowledgement(write.acknowledgement)
 		if write.nodeGeneration == r.nodeGeneration {
 			r.deliverResponses(write.responses)
-		}
-		if r.fastPath.isActive && r.leadership != nil {
-			r.advanceLeaderCommit()
 		}
 		r.applyCommittedEntries()
 	}
