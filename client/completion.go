@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -99,8 +100,16 @@ func (q *completionQueue) runCallbacks() {
 		items := q.queue
 		q.queue = q.spare
 		q.mutex.Unlock()
-		for index := range items {
-			q.complete(&items[index])
+		for index := -prefetchDistance; index < len(items); index++ {
+			if ahead := index + prefetchDistance; ahead < len(items) {
+				prefetch.Write(items[ahead].batch)
+			}
+			if ahead := index + prefetchDistance/2; ahead >= 0 && ahead < len(items) && items[ahead].batch != nil {
+				prefetch.Closure(&items[ahead].batch.firstTransactions[0].done)
+			}
+			if index >= 0 {
+				q.complete(&items[index])
+			}
 		}
 		clear(items)
 		q.mutex.Lock()

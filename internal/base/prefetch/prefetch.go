@@ -52,3 +52,8 @@ func ReadEach[T any](pointers []*T, byteCount uintptr) {
 		prefetchEach(unsafe.Pointer(&pointers[0]), len(pointers), byteCount)
 	}
 }
+
+// Closure prefetches the captured variables of *function, which must be of a function type.
+func Closure[Function any](function *Function) {
+	prefetchForRead(*(*uintptr)(unsafe.Pointer(function)), 4*unsafe.Sizeof(uintptr(0)))
+}

@@ -28,6 +28,8 @@ type outcome struct {
 	phase              phaseIndex
 	kind               outcomeKind
 	changesState       bool
+	// shard is not encoded.
+	shard uint16
 }
 
 const outcomeBytes = 29
@@ -55,7 +57,7 @@ func decodeOutcomes(encoded []byte) iter.Seq[outcome] {
 		for next := range slices.Chunk(encoded, outcomeBytes) {
 			if !yield(outcome{
 				order.Uint64(next), int64(order.Uint64(next[8:])), int64(order.Uint64(next[16:])),
-				dataset.Group(order.Uint16(next[24:])), phaseIndex(next[26]), outcomeKind(next[27]), next[28] != 0,
+				dataset.Group(order.Uint16(next[24:])), phaseIndex(next[26]), outcomeKind(next[27]), next[28] != 0, 0,
 			}) {
 				return
 			}

@@ -18,32 +18,33 @@ type pendingRead struct {
 	// The legal answers are the version that was acknowledged when the read was issued, and every later one.
 	// firstVersionIndex is its index in activeKey.versions, counting the dropped ones.
 	firstVersionIndex int
+	key               *activeKey
 }
 
-// issueRead hands a read to an idle reader goroutine, or starts one, which runs until ctx ends.
+// issueRead hands a read to an idle reader goroutine, or starts one, which runs until w.reads is closed.
 func (w *writer) issueRead(ctx context.Context, segment *loadSegment, scheduledUs int64) {
 	read := &pendingRead{record: w.generator.DrawRead(), segment: segment, scheduledUs: scheduledUs}
 	w.mutex.Lock()
-	key := w.getActiveKey(read.record)
-	read.firstVersionIndex, key.reads = key.droppedCount+key.acknowledgedIndex, append(key.reads, read)
+	w.checkCompletions()
+	key := w.activeKeys.activate(read.record)
+	read.key, read.firstVersionIndex, key.reads = key, key.droppedCount+key.acknowledgedIndex, append(key.reads, read)
 	w.mutex.Unlock()
 	w.pendingReads.Add(1)
 	select {
 	case w.reads <- read:
 	default:
-		go w.runReader(ctx, read)
+		go w.runReader(ctx, read, w.reads)
 	}
 }
 
-func (w *writer) runReader(ctx context.Context, read *pendingRead) {
+func (w *writer) runReader(ctx context.Context, first *pendingRead, reads <-chan *pendingRead) {
+	// A context of its own spares it the locks of the shared one.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var buffer []byte
-	for {
+	w.performRead(ctx, first, &buffer)
+	for read := range reads {
 		w.performRead(ctx, read, &buffer)
-		select {
-		case read = <-w.reads:
-		case <-ctx.Done():
-			return
-		}
 	}
 }
 
@@ -52,13 +53,15 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 	pool, number := w.pool, read.record.Number
 	ctx, cancel := pool.limitRequest(ctx, read.segment, read.scheduledUs)
 	defer cancel()
-	record, err := w.connection.Get(ctx, pool.data.AppendKey(nil, number))
-	isAbsent := errors.Is(err, client.ErrNotFound)
+	*buffer = pool.data.AppendKey((*buffer)[:0], number)
+	record, err := w.connection.Get(ctx, *buffer)
+	endUs, isAbsent := pool.getTimeUs(), errors.Is(err, client.ErrNotFound)
 
 	statedVersion, isStated := dataset.ParseVersion(record.Value)
 
 	w.mutex.Lock()
-	key, hasDiverged := w.activeKeys[number], w.divergedKeys[number]
+	w.checkCompletions()
+	key, hasDiverged := read.key, w.divergedKeys[number]
 	// Under overload a popular key has thousands of candidates, and generating each would slow the load further.
 	candidates := key.versions[read.firstVersionIndex-key.droppedCount:]
 	firstVersion := candidates[0]
@@ -68,7 +71,10 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 		candidates = slices.Clone(candidates)
 	}
 	key.reads = slices.DeleteFunc(key.reads, func(other *pendingRead) bool { return other == read })
-	w.removeKeyIfIdle(number, key)
+	w.activeKeys.removeIfIdle(key)
+	if err == nil || isAbsent {
+		w.recordOutcome(read.record.Shard, outcomeRead, read.segment, read.scheduledUs, endUs)
+	}
 	w.mutex.Unlock()
 
 	if err != nil && !isAbsent {
@@ -77,7 +83,6 @@ func (w *writer) performRead(ctx context.Context, read *pendingRead, buffer *[]b
 		}
 		return
 	}
-	pool.recordOutcome(read.record.Shard, outcomeRead, read.segment, read.scheduledUs)
 	if !hasDiverged && !slices.ContainsFunc(candidates, func(version uint32) bool {
 		if isAbsent || version == 0 {
 			return isAbsent && version == 0

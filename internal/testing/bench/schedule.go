@@ -3,10 +3,13 @@ package bench
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/histogram"
 )
 
@@ -84,6 +87,8 @@ func (p *writerPool) limitRequest(ctx context.Context, segment *loadSegment, sch
 
 // sendSchedule sends segment and its successors, and waits for the outcome of every request.
 func (w *writer) sendSchedule(ctx context.Context, segment *loadSegment) error {
+	w.reads = make(chan *pendingRead)
+	defer close(w.reads)
 	for ; segment != nil; segment = segment.next {
 		w.sendSegment(ctx, segment)
 		// Only a writer that has seen segment.endUs may read segment.next, and a cancelled one has not.
@@ -96,7 +101,21 @@ func (w *writer) sendSchedule(ctx context.Context, segment *loadSegment) error {
 		w.sendReleasedWrites(ctx)
 	}
 	w.pendingReads.Wait()
-	return w.connection.Flush(ctx)
+	return w.flush(ctx)
+}
+
+// scheduledWrite is a write that is drawn and not yet issued.
+type scheduledWrite struct {
+	operations  []dataset.Operation
+	scheduledUs int64
+}
+
+// drawScheduledWrite extends w.burst. A burst is drawn before it is issued, so that its cache misses overlap.
+func (w *writer) drawScheduledWrite(scheduledUs int64) {
+	w.burst = slices.Grow(w.burst, 1)[:len(w.burst)+1]
+	next := &w.burst[len(w.burst)-1]
+	next.operations, next.scheduledUs = w.generator.DrawWrite(&w.pool.mix, next.operations), scheduledUs
+	prefetch.Write(w.activeKeys.getBucket(next.operations[0].Number))
 }
 
 func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
@@ -118,14 +137,17 @@ func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 		}
 		writeContext, cancel := pool.limitRequest(ctx, segment, min(int64(scheduledUs), nowUs))
 		w.sendReleasedWrites(writeContext)
-		for count := 0; count < clockInterval && int64(scheduledUs) <= min(nowUs, endUs); count++ {
+		readCount := (lag.Count + writesPerRead) / writesPerRead
+		for w.burst = w.burst[:0]; len(w.burst) < clockInterval && int64(scheduledUs) <= min(nowUs, endUs); scheduleNext() {
 			lag.Record(nowUs-int64(scheduledUs), 1)
-			w.operations = w.generator.DrawWrite(&pool.mix, w.operations)
-			w.issueWrite(writeContext, w.operations, segment, int64(scheduledUs))
-			if pool.definition.hasReads && lag.Count%writesPerRead == 0 {
-				w.issueRead(ctx, segment, int64(scheduledUs))
-			}
-			scheduleNext()
+			w.drawScheduledWrite(int64(scheduledUs))
+		}
+		for index := range w.burst {
+			w.issueWrite(writeContext, w.burst[index].operations, segment, w.burst[index].scheduledUs)
+		}
+		// A read is drawn from the generator's state, which the whole burst has changed.
+		for ; pool.definition.hasReads && readCount*writesPerRead <= lag.Count; readCount++ {
+			w.issueRead(ctx, segment, w.burst[len(w.burst)-1-int(lag.Count-readCount*writesPerRead)].scheduledUs)
 		}
 		cancel()
 		if waitUs := int64(scheduledUs) - nowUs; waitUs > 0 && w.heldKeyCount > 0 {

@@ -9,11 +9,13 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
 // writer sends one generator's writes through its own connection. One goroutine at a time, the sender,
-// calls its methods, except for pendingWrite.complete and the reads.
+// calls its methods, except for queueCompletion, takeOutcomes and the reads. The callback of a write only queues
+// its completion, and the sender checks those in batches, which overlaps their cache misses.
 //
 // The writes to a key are sent in the generator's order. A conditional write is held until its key has
 // no unacknowledged write, and the key's later writes are held behind it. They are then all sent together:
@@ -27,6 +29,7 @@ type writer struct {
 	key, value, previousValue []byte
 	operations                []dataset.Operation
 	batch                     []client.Operation
+	burst                     []scheduledWrite
 	// backlogCount is the number of unscheduled writes to send. It carries the rounding error to the next backlog.
 	backlogCount float64
 	// heldKeyCount counts the keys with held writes.
@@ -35,51 +38,21 @@ type writer struct {
 	reads        chan *pendingRead
 	pendingReads sync.WaitGroup
 
-	mutex sync.Mutex // Guards the fields below. It is never held during a call of the connection.
+	// completionMutex guards completions. It is taken after mutex.
+	completionMutex sync.Mutex
+	completions     []completion
+
+	mutex            sync.Mutex // Guards the fields below. It is never held during a call of the connection.
+	spareCompletions []completion
+	outcomes         writerOutcomes
 	// freeWrites are recycled, so that a write allocates no callback.
 	freeWrites []*pendingWrite
 	// activeKeys has the keys with tracked writes or reads in progress.
-	activeKeys map[uint32]*activeKey
-	freeKeys   []*activeKey
+	activeKeys activeKeyTable
 	// releasedKeys have held writes and no longer any other unacknowledged write.
 	releasedKeys []uint32
 	// divergedKeys had a failed write, so that the store may differ from the record until repairKeys.
 	divergedKeys map[uint32]bool
-}
-
-// activeKey is the state of a key with writes or reads in progress.
-type activeKey struct {
-	// versions has the last acknowledged version at acknowledgedIndex, then those that were sent, then those
-	// of heldWrites. The earlier ones are for reads in progress. No operation may take time in proportion to
-	// its length, because the most popular key gains 7,000 a second while its shard is unavailable.
-	versions          []uint32
-	acknowledgedIndex int
-	// droppedCount counts the versions that preceded versions.
-	droppedCount int
-	heldWrites   []*pendingWrite
-	// reads is in the order of their start.
-	reads []*pendingRead
-	// firstVersions backs versions while it is short, which saves a cache miss.
-	firstVersions [4]uint32
-}
-
-func (k *activeKey) countSentWrites() int {
-	return len(k.versions) - k.acknowledgedIndex - 1 - len(k.heldWrites)
-}
-
-// acknowledgeVersion ends the oldest write, and drops the versions that no read may return.
-func (k *activeKey) acknowledgeVersion() {
-	k.acknowledgedIndex++
-	count := k.acknowledgedIndex
-	if len(k.reads) > 0 {
-		count = k.reads[0].firstVersionIndex - k.droppedCount
-	}
-	if len(k.versions)-count == 1 {
-		k.versions = append(k.versions[:0], k.versions[count]) // Keeps the capacity.
-	} else {
-		k.versions = k.versions[count:]
-	}
-	k.acknowledgedIndex, k.droppedCount = k.acknowledgedIndex-count, k.droppedCount+count
 }
 
 type pendingWrite struct {
@@ -99,14 +72,58 @@ type pendingWrite struct {
 // isTracked reports whether the write's keys are in activeKeys.
 func (p *pendingWrite) isTracked() bool { return p.segment != nil && p.writer.pool.tracksKeys }
 
-func (p *pendingWrite) complete(result client.WriteResult, err error) {
-	w := p.writer
+// completion is the end of a write, before it is checked.
+type completion struct {
+	write  *pendingWrite
+	result client.WriteResult
+	err    error
+	endUs  int64
+}
+
+// queueCompletion does not read write, which is not in the cache.
+func (w *writer) queueCompletion(write *pendingWrite, result client.WriteResult, err error) {
+	endUs := w.pool.getTimeUs()
+	w.completionMutex.Lock()
+	defer w.completionMutex.Unlock()
+	w.completions = append(w.completions, completion{write, result, err, endUs})
+}
+
+// checkCompletions checks and records the writes that have ended. It needs w.mutex.
+func (w *writer) checkCompletions() {
+	const prefetchDistance = 4
+	w.completionMutex.Lock()
+	completions := w.completions
+	w.completions, w.spareCompletions = w.spareCompletions[:0], completions
+	w.completionMutex.Unlock()
+	for index := -2 * prefetchDistance; len(completions) > 0 && index < len(completions); index++ {
+		if ahead := index + 2*prefetchDistance; ahead < len(completions) {
+			prefetch.Write(completions[ahead].write)
+		}
+		if ahead := index + prefetchDistance; ahead >= 0 && ahead < len(completions) {
+			prefetch.Write(completions[ahead].write.firstKey[0])
+			prefetch.Write(w.activeKeys.getBucket(completions[ahead].write.firstOperation[0].Number))
+		}
+		if index >= 0 {
+			completions[index].write.check(&completions[index])
+		}
+	}
+}
+
+// flush waits until the writes that were sent have ended, and checks them.
+func (w *writer) flush(ctx context.Context) error {
+	err := w.connection.Flush(ctx)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if err == nil {
-		p.recordAcknowledgement(result)
+	w.checkCompletions()
+	return err
+}
+
+func (p *pendingWrite) check(end *completion) {
+	w := p.writer
+	if end.err == nil {
+		p.recordAcknowledgement(end.result, end.endUs)
 	} else {
-		p.recordFailure(err)
+		p.recordFailure(end.err, end.endUs)
 	}
 	if p.isTracked() {
 		for index, operation := range p.operations {
@@ -115,13 +132,13 @@ func (p *pendingWrite) complete(result client.WriteResult, err error) {
 			if len(key.heldWrites) > 0 && key.countSentWrites() == 0 {
 				w.releasedKeys = append(w.releasedKeys, operation.Number)
 			}
-			w.removeKeyIfIdle(operation.Number, key)
+			w.activeKeys.removeIfIdle(key)
 		}
 	}
 	w.freeWrites = append(w.freeWrites, p)
 }
 
-func (p *pendingWrite) recordAcknowledgement(result client.WriteResult) {
+func (p *pendingWrite) recordAcknowledgement(result client.WriteResult, endUs int64) {
 	pool, first := p.writer.pool, p.operations[0]
 	changesState := first.ChangesState()
 	if p.writer.divergedKeys[first.Number] {
@@ -129,10 +146,10 @@ func (p *pendingWrite) recordAcknowledgement(result client.WriteResult) {
 	} else if pool.info.HasNetDiffs && result.Changed != changesState {
 		pool.violations.report("write to key %q at %s: expected changed %t, actual %t", pool.data.AppendKey(nil, first.Number), result.Position, changesState, result.Changed)
 	}
-	pool.recordWrite(p, result.Position.Generation, changesState)
+	p.writer.recordWrite(p, result.Position.Generation, changesState, endUs)
 }
 
-func (p *pendingWrite) recordFailure(err error) {
+func (p *pendingWrite) recordFailure(err error, endUs int64) {
 	w, shard := p.writer, p.operations[0].Shard
 	if errors.Is(err, client.ErrConditionFailed) && !w.divergedKeys[p.operations[0].Number] {
 		w.pool.violations.report("write to key %q: the condition on its previous value failed", w.pool.data.AppendKey(nil, p.operations[0].Number))
@@ -144,39 +161,10 @@ func (p *pendingWrite) recordFailure(err error) {
 	if p.segment == nil || !p.segment.IsOverload {
 		w.pool.failedWrites.report("write to shard %d: %v", shard, err)
 	} else if errors.Is(err, client.ErrOutcomeUnknown) {
-		w.pool.recordOutcome(shard, outcomeUnknown, p.segment, p.scheduledUs)
+		w.recordOutcome(shard, outcomeUnknown, p.segment, p.scheduledUs, endUs)
 	} else {
-		w.pool.recordOutcome(shard, outcomeRefused, p.segment, p.scheduledUs)
+		w.recordOutcome(shard, outcomeRefused, p.segment, p.scheduledUs, endUs)
 	}
-}
-
-// getActiveKey needs w.mutex. operation is the next one on its key.
-func (w *writer) getActiveKey(operation dataset.Operation) *activeKey {
-	key := w.activeKeys[operation.Number]
-	if key == nil {
-		key = popOrAllocate(&w.freeKeys)
-		key.versions, key.acknowledgedIndex = append(key.firstVersions[:0], operation.PreviousVersion), 0
-		w.activeKeys[operation.Number] = key
-	}
-	return key
-}
-
-// removeKeyIfIdle needs w.mutex.
-func (w *writer) removeKeyIfIdle(number uint32, key *activeKey) {
-	if len(key.versions) == key.acknowledgedIndex+1 && len(key.reads) == 0 {
-		delete(w.activeKeys, number)
-		w.freeKeys = append(w.freeKeys, key)
-	}
-}
-
-func popOrAllocate[T any](free *[]*T) *T {
-	last := len(*free) - 1
-	if last < 0 {
-		return new(T)
-	}
-	item := (*free)[last]
-	*free = (*free)[:last]
-	return item
 }
 
 // issueWrite sends or holds the write of operations, which it copies.
@@ -190,7 +178,7 @@ func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation,
 	w.mutex.Lock()
 	pending := popOrAllocate(&w.freeWrites)
 	if pending.done == nil {
-		pending.writer, pending.done = w, pending.complete
+		pending.writer, pending.done = w, func(result client.WriteResult, err error) { w.queueCompletion(pending, result, err) }
 	}
 	pending.operations, pending.segment, pending.scheduledUs = append(pending.firstOperation[:0], operations...), segment, scheduledUs
 	isHeld := pending.isTracked() && w.trackWrite(pending)
@@ -204,7 +192,7 @@ func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation,
 func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
 	pending.keys = pending.firstKey[:0]
 	for _, operation := range pending.operations {
-		key := w.getActiveKey(operation)
+		key := w.activeKeys.activate(operation)
 		pending.keys = append(pending.keys, key)
 		if len(key.heldWrites) == 0 && operation.IsConditional && key.countSentWrites() > 0 {
 			w.heldKeyCount++
@@ -221,7 +209,7 @@ func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
 func (w *writer) sendHeldWrites(ctx context.Context, number uint32) {
 	var heldWrites []*pendingWrite
 	w.mutex.Lock()
-	if key := w.activeKeys[number]; key != nil && len(key.heldWrites) > 0 {
+	if key := *w.activeKeys.findLink(number); key != nil && len(key.heldWrites) > 0 {
 		heldWrites, key.heldWrites = key.heldWrites, nil
 		w.releasedKeys = slices.DeleteFunc(w.releasedKeys, func(released uint32) bool { return released == number })
 		w.heldKeyCount--
@@ -232,12 +220,10 @@ func (w *writer) sendHeldWrites(ctx context.Context, number uint32) {
 	}
 }
 
-// sendReleasedWrites sends the held writes whose wait has ended.
+// sendReleasedWrites checks the writes that have ended, and sends the held writes whose wait has ended with them.
 func (w *writer) sendReleasedWrites(ctx context.Context) {
-	if w.heldKeyCount == 0 {
-		return
-	}
 	w.mutex.Lock()
+	w.checkCompletions()
 	numbers := w.releasedKeys
 	w.releasedKeys = nil
 	w.mutex.Unlock()
@@ -264,13 +250,14 @@ func (w *writer) sendWrite(ctx context.Context, pending *pendingWrite) {
 		err = w.connection.PutAsync(ctx, w.key, w.value, pending.done)
 	}
 	if err != nil {
-		pending.complete(client.WriteResult{}, err)
+		w.queueCompletion(pending, client.WriteResult{}, err)
 	}
 }
 
 func (w *writer) hasDiverged(number uint32) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.checkCompletions()
 	return w.divergedKeys[number]
 }
 
@@ -289,7 +276,7 @@ func (w *writer) buildBatch(operations []dataset.Operation) []client.Operation {
 func (w *writer) sendBulk(ctx context.Context, operations iter.Seq[dataset.Operation]) error {
 	failedCount, windowBytes := w.pool.failedWrites.count.Load(), 0
 	flush := func() error {
-		if err := w.connection.Flush(ctx); err != nil || w.pool.failedWrites.count.Load() == failedCount {
+		if err := w.flush(ctx); err != nil || w.pool.failedWrites.count.Load() == failedCount {
 			return err
 		}
 		return w.pool.failedWrites.toError("failed writes")

@@ -1,9 +1,7 @@
 package bench
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +29,7 @@ type writerPool struct {
 	tracksKeys      bool
 	bulkWindowBytes int
 	// shards is indexed by shard.
-	shards                   []shardOutcomes
+	shards                   []shardRecord
 	violations, failedWrites problemLog
 	// In real-size, initialDigests describes the initial records by timeline index, and hasJournal is set once they are written.
 	initialDigests []RangeDigests
@@ -40,16 +38,16 @@ type writerPool struct {
 	// segments are those of the scheduled load that is running, if any.
 	segments []*loadSegment
 	senders  *errgroup.Group
+
+	// reportMutex guards the buffers of TakeReport.
+	reportMutex sync.Mutex
+	taken       writerOutcomes
+	sorter      outcomeSorter
 }
 
-// shardOutcomes holds the outcomes of one shard's requests until the next report.
-type shardOutcomes struct {
-	mutex    sync.Mutex
-	outcomes []outcome
-	// Unscheduled writes are only counted, and raise the last generation of their group.
-	bulkWriteCount  uint64
-	bulkGenerations map[dataset.Group]uint64
-	// These are kept for the whole run.
+// shardRecord is kept for the whole run.
+type shardRecord struct {
+	mutex          sync.Mutex // Guards journal.
 	journal        []journalEntry
 	hasFailedWrite atomic.Bool
 }
@@ -59,16 +57,13 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 	options := &runPlan.options
 	p := &writerPool{
 		plan: runPlan, clock: clock{origin}, timelineIndexer: runPlan.getTimelineIndexer(),
-		ctx: ctx, mix: runPlan.definition.mix, shards: make([]shardOutcomes, runPlan.info.ShardCount),
+		ctx: ctx, mix: runPlan.definition.mix, shards: make([]shardRecord, runPlan.info.ShardCount),
 		bulkWindowBytes: min(maxWriterWindowBytes, maxShardWindowBytes*len(runPlan.ownedShards)/options.WriterCount),
 	}
 	if options.DeleteHeavy {
 		p.mix.Insert, p.mix.Delete = 40, 40
 	}
 	p.tracksKeys = p.mix.Conditional > 0 || p.definition.hasReads
-	for _, shard := range p.ownedShards {
-		p.shards[shard].bulkGenerations = map[dataset.Group]uint64{}
-	}
 	traffic := dataset.Traffic{
 		RecordCount: options.RecordCount, ZipfShare: zipfShares[options.KeyDistribution], Shards: p.ownedShards,
 		IsPartitioned: options.PartitionedWriters || p.definition.hasPartitionedWriters,
@@ -85,7 +80,7 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 			pool: p, generator: generator, connection: connection,
 			// Writers with equal shares would otherwise round a small backlog in the same direction.
 			backlogCount: float64(index)/float64(options.WriterCount) - 0.5,
-			reads:        make(chan *pendingRead), activeKeys: map[uint32]*activeKey{}, divergedKeys: map[uint32]bool{},
+			activeKeys:   newActiveKeyTable(), divergedKeys: map[uint32]bool{},
 		})
 	}
 	return p, p.forEachWriter(func(w *writer) error {
@@ -108,38 +103,6 @@ func (p *writerPool) forEachWriter(action func(*writer) error) error {
 	return group.Wait()
 }
 
-// recordWrite records the acknowledgement of write.
-func (p *writerPool) recordWrite(write *pendingWrite, generation uint64, changesState bool) {
-	shard := &p.shards[write.operations[0].Shard]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if p.hasJournal && changesState {
-		for _, operation := range write.operations {
-			shard.journal = append(shard.journal, journalEntry{uint32(generation), operation.Number, operation.PreviousVersion, operation.Version})
-		}
-	}
-	if write.segment == nil {
-		shard.bulkWriteCount++
-		if group := write.operations[0].Group; changesState && generation > shard.bulkGenerations[group] {
-			shard.bulkGenerations[group] = generation
-		}
-		return
-	}
-	kind, nowUs := outcomeWrite, p.getTimeUs()
-	for _, operation := range write.operations {
-		shard.outcomes = append(shard.outcomes, outcome{generation, write.scheduledUs, nowUs, operation.Group, write.segment.Phase, kind, changesState})
-		kind = outcomeFurtherKey
-	}
-}
-
-// recordOutcome records the end of a request that is not an acknowledged write.
-func (p *writerPool) recordOutcome(shardIndex uint16, kind outcomeKind, segment *loadSegment, scheduledUs int64) {
-	shard := &p.shards[shardIndex]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	shard.outcomes = append(shard.outcomes, outcome{scheduledUs: scheduledUs, endUs: p.getTimeUs(), phase: segment.Phase, kind: kind})
-}
-
 // WriterReport holds what has happened to the writers since their last report.
 type WriterReport struct {
 	// Outcomes has, by shard, the encoded outcomes in the order of their generations.
@@ -153,23 +116,16 @@ type WriterReport struct {
 
 // TakeReport includes every outcome from before its call.
 func (p *writerPool) TakeReport(_ bool, report *WriterReport) error {
-	*report = WriterReport{Outcomes: make([][]byte, len(p.shards)), Violations: p.violations.getProblems(), FailedWrites: p.failedWrites.getProblems(), CPUTime: readProcessCPUTime()}
-	var outcomes []outcome
-	for _, index := range p.ownedShards {
-		shard := &p.shards[index]
-		shard.mutex.Lock()
-		outcomes = append(outcomes[:0], shard.outcomes...)
-		for group, generation := range shard.bulkGenerations {
-			outcomes = append(outcomes, outcome{generation: generation, group: group, kind: outcomeFurtherKey, changesState: true})
-		}
-		report.BulkWriteCount += shard.bulkWriteCount
-		shard.outcomes, shard.bulkWriteCount = shard.outcomes[:0], 0
-		clear(shard.bulkGenerations)
-		shard.mutex.Unlock()
-		// The writers' acknowledgements interleave, and a timeline needs the order of the generations.
-		slices.SortStableFunc(outcomes, func(a, b outcome) int { return cmp.Compare(a.generation, b.generation) })
-		report.Outcomes[index] = encodeOutcomes(outcomes)
+	p.reportMutex.Lock()
+	defer p.reportMutex.Unlock()
+	*report = WriterReport{}
+	for _, w := range p.writers {
+		w.swapOutcomes(&p.taken)
+		report.BulkWriteCount += p.taken.bulkWriteCount
+		p.sorter.addOutcomes(p.taken.outcomes, len(p.shards))
 	}
+	report.Outcomes = p.sorter.encodeByShard(len(p.shards))
+	report.Violations, report.FailedWrites, report.CPUTime = p.violations.getProblems(), p.failedWrites.getProblems(), readProcessCPUTime()
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 )
@@ -139,15 +140,33 @@ func TestOperationsFollowTheMixAndMatchTheRecord(t *testing.T) {
 	}
 }
 
-func BenchmarkGenerateWrite(b *testing.B) {
-	data := New(testConfig)
-	generator := newTestGenerators(data, 20_000_000, 0.5, false, 64)[0]
-	var operations []Operation
-	var key, value []byte
-	for b.Loop() {
-		generator.DrawInterval()
-		operations = generator.DrawWrite(&testMix, operations)
-		operation := operations[0]
-		key, value = data.AppendKey(key[:0], operation.Number), data.AppendValue(value[:0], operation.Number, operation.Version)
+// Results of different versions compare only if they write the same bytes.
+func TestKeysAndValuesDoNotChange(t *testing.T) {
+	digest := xxhash.New()
+	for _, valueBytes := range []int{0, MinValueBytes, 149, 150, 1000, 20_000} {
+		config := testConfig
+		config.ValueBytes = valueBytes
+		data := New(config)
+		for index := range uint32(3000) {
+			_, _ = digest.Write(data.AppendValue(data.AppendKey(nil, index*1_431_655), index, index*index*477))
+		}
 	}
+	require.Equal(t, uint64(0xf5ba6310d498c04e), digest.Sum64())
+}
+
+func BenchmarkWrite(b *testing.B) {
+	data := New(testConfig)
+	generators := newTestGenerators(data, 20_000_000, 0.5, false, 64)
+	var operations []Operation
+	var buffer []byte
+	b.Run("draw", func(b *testing.B) {
+		for index := 0; b.Loop(); index++ {
+			operations = generators[index/16%len(generators)].DrawWrite(&testMix, operations)
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		for index := uint32(0); b.Loop(); index++ {
+			buffer = data.AppendValue(data.AppendKey(buffer[:0], index), index, index)
+		}
+	})
 }

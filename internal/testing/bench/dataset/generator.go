@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -78,12 +80,15 @@ type Generator struct {
 	nextNumber, stride uint32
 	ownsShard          []bool
 	// random draws the writes, so that the other draws do not change them.
-	random, scheduleRandom randomSource
+	random, scheduleRandom  randomSource
+	writtenSlots, readSlots slotStream
+	// nextDeletedIndex is drawn ahead, so that its slot is in the cache.
+	nextDeletedIndex int
 
 	slots []slot // In initial order of popularity; inserts that found no free slot follow.
-	// Band i holds the ranks from bandStarts[i] to bandStarts[i+1]. cumulativeWeights is by band.
-	bandStarts        []int
-	cumulativeWeights []float64
+	// popularity draws one of the first rankCount slots.
+	popularity []aliasColumn
+	rankCount  uint32
 	// slotsByShard lists the slots of each shard for batches. It also has slots that have since moved to another.
 	slotsByShard  [][]uint32
 	freeSlots     []uint32
@@ -131,7 +136,7 @@ func (d *Dataset) NewGenerators(traffic Traffic, count int) []*Generator {
 	generators := make([]*Generator, count)
 	var builders sync.WaitGroup
 	for index := range generators {
-		g := &Generator{dataset: d, bandStarts: []int{0}, lastVersion: 1, nextNumber: uint32(index), stride: uint32(count), ownsShard: make([]bool, d.ShardCount)}
+		g := &Generator{dataset: d, lastVersion: 1, nextNumber: uint32(index), stride: uint32(count), ownsShard: make([]bool, d.ShardCount)}
 		if traffic.IsPartitioned {
 			g.nextNumber, g.stride = 0, 1
 		}
@@ -148,21 +153,27 @@ func (d *Dataset) NewGenerators(traffic Traffic, count int) []*Generator {
 }
 
 func (g *Generator) addInitialKeys(bands []band) {
+	var ranges []rankRange
+	var weights []float64
 	for _, next := range bands {
 		for ; int(g.nextNumber) < next.end; g.nextNumber += g.stride {
 			if shard := g.dataset.LocateNumber(g.nextNumber); g.ownsShard[shard] {
 				g.slots = append(g.slots, slot{g.nextNumber, 1, 1, uint16(shard), g.dataset.GetGroup(g.nextNumber)})
 			}
 		}
-		if keyCount := len(g.slots) - g.bandStarts[len(g.bandStarts)-1]; keyCount > 0 {
-			g.Share += next.keyShare * float64(keyCount)
-			g.bandStarts, g.cumulativeWeights = append(g.bandStarts, len(g.slots)), append(g.cumulativeWeights, g.Share)
+		if keyCount := uint32(len(g.slots)) - g.rankCount; keyCount > 0 {
+			ranges, weights = append(ranges, rankRange{g.rankCount, keyCount}), append(weights, next.keyShare*float64(keyCount))
+			g.Share, g.rankCount = g.Share+weights[len(weights)-1], g.rankCount+keyCount
 		}
 	}
+	g.popularity = newAliasTable(ranges, weights, g.Share)
 	g.UniformShare = float64(len(g.slots)) / float64(bands[len(bands)-1].end)
 	if len(g.slots) > 0 {
 		g.random = newRandomSource(g.dataset.Seed+2, uint64(g.slots[0].number))
 		g.scheduleRandom = newRandomSource(g.dataset.Seed+3, uint64(g.slots[0].number))
+		g.writtenSlots.random = newRandomSource(g.dataset.Seed+4, uint64(g.slots[0].number))
+		g.readSlots.random = newRandomSource(g.dataset.Seed+5, uint64(g.slots[0].number))
+		g.nextDeletedIndex = g.random.nextIndex(len(g.slots))
 	}
 }
 
@@ -182,23 +193,15 @@ func (g *Generator) DrawInterval() float64 { return -math.Log(1 - g.scheduleRand
 
 // DrawRead returns the current state of a key that is drawn as for an update.
 func (g *Generator) DrawRead() Operation {
-	record := &g.slots[g.drawPopularSlot(&g.scheduleRandom)]
+	record := &g.slots[g.drawPopularSlot(&g.readSlots)]
 	return record.toOperation(record.version)
-}
-
-func (g *Generator) drawPopularSlot(random *randomSource) int {
-	band, _ := slices.BinarySearch(g.cumulativeWeights, random.nextFraction()*g.Share)
-	rank := g.bandStarts[band] + random.nextIndex(g.bandStarts[band+1]-g.bandStarts[band])
-	rankCount := g.bandStarts[len(g.bandStarts)-1]
-	drift := int(float64(g.writeCount)/(g.Share*driftWriteCount)) % rankCount
-	return (rank + rankCount - drift) % rankCount
 }
 
 func (g *Generator) drawSlot(mix *Mix) int {
 	if mix.IsUniform {
 		return g.random.nextIndex(len(g.slots))
 	}
-	return g.drawPopularSlot(&g.random)
+	return g.drawPopularSlot(&g.writtenSlots)
 }
 
 // DrawWrite applies the next write to the record, and returns its operations in buffer: one, or an atomic batch.
@@ -251,6 +254,11 @@ func (g *Generator) PrepareBatches() {
 // extendBatch adds fewer keys than it drew only if the generator has few on the shard.
 func (g *Generator) extendBatch(batch []Operation) []Operation {
 	keyCount, shard := minBatchKeyCount+g.random.nextIndex(maxBatchKeyCount-minBatchKeyCount+1), batch[0].Shard
+	// A copy of the source draws the same choices, unless a stale candidate is removed.
+	ahead := g.random
+	for range keyCount - 1 {
+		prefetch.Write(&g.slots[g.slotsByShard[shard][ahead.nextIndex(len(g.slotsByShard[shard]))]])
+	}
 	for attempt := 0; len(batch) < keyCount && attempt < 4*maxBatchKeyCount; attempt++ {
 		candidates := g.slotsByShard[shard]
 		choice := g.random.nextIndex(len(candidates))
@@ -286,7 +294,9 @@ func (g *Generator) insertKey() Operation {
 }
 
 func (g *Generator) deleteKey() (Operation, bool) {
-	index := g.random.nextIndex(len(g.slots))
+	index := g.nextDeletedIndex
+	g.nextDeletedIndex = g.random.nextIndex(len(g.slots))
+	prefetch.Write(&g.slots[g.nextDeletedIndex])
 	record := &g.slots[index]
 	previousVersion := record.version
 	if previousVersion == 0 {

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 )
@@ -126,10 +127,8 @@ func newRandomSource(seed, stream uint64) randomSource {
 
 // appendDigits appends the low count base-32 digits of value, the least significant last.
 func appendDigits(buffer []byte, value uint64, count int) []byte {
-	for shift := 5 * (count - 1); shift >= 0; shift -= 5 {
-		buffer = append(buffer, alphabet[value>>shift&31])
-	}
-	return buffer
+	buffer = slices.Grow(buffer, maxDigitCount)
+	return buffer[:putDigits(buffer[:cap(buffer)], len(buffer), value, count)]
 }
 
 // GetGroup returns the narrowest group of the key with number.

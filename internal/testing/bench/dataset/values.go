@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -18,16 +19,18 @@ const (
 	poolSize     = 4096
 	// closingBytes is the size of the last field with an empty value, and the closing brace.
 	closingBytes = len(`,"signature":""}`)
+	// overrunBytes exceeds what a field that does not fit writes behind the end of a value.
+	overrunBytes = 96
 )
 
 var (
 	statuses  = [8]string{"created", "picked_up", "in_transit", "at_depot", "customs_hold", "out_for_delivery", "delivered", "returned"}
-	services  = [4]string{"express", "standard", "economy", "freight"}
+	services  = newWords("express", "standard", "economy", "freight")
 	syllables = strings.Fields("al an ar ba be bri ca cor da del don el en fa fer ga gre ha hol in is ja jo ka kin la le lin ma mer mo na ni or os pa per qui ra ri ro sa son ste ta ter ton ul va ver wa wen ya zi")
 )
 
 // vocabulary holds generated names. A person or an address combines two of them, so few repeat.
-type vocabulary struct{ names, cities [poolSize]string }
+type vocabulary struct{ names, cities [poolSize]word }
 
 func newVocabulary(seed uint64) (words vocabulary) {
 	random := newRandomSource(seed, math.MaxUint64)
@@ -39,8 +42,8 @@ func newVocabulary(seed uint64) (words vocabulary) {
 		return strings.ToUpper(name[:1]) + name[1:]
 	}
 	for index := range poolSize {
-		words.names[index] = generateName()
-		words.cities[index] = fmt.Sprintf("%s, %s", generateName(), countries[random.nextIndex(len(countries))])
+		words.names[index] = newWord(generateName())
+		words.cities[index] = newWord(fmt.Sprintf("%s, %s", generateName(), countries[random.nextIndex(len(countries))]))
 	}
 	return words
 }
@@ -70,25 +73,26 @@ func (d *Dataset) AppendValue(buffer []byte, number, version uint32) []byte {
 // appendJSON appends a tracking record that ends exactly at the index end. Every field is drawn
 // anew for each version, so values are no easier to compress or delta-encode than real ones.
 func (d *Dataset) appendJSON(buffer []byte, end int, version uint32, random *randomSource) []byte {
-	choice := random.nextBits()
-	buffer = appendDigits(appendDigits(append(buffer, `{"scan_id":"`...), random.nextBits(), 12), random.nextBits(), 12)
-	buffer = append(append(buffer, `","status":"`...), statuses[choice&7]...)
-	buffer = strconv.AppendUint(append(buffer, `","seq":`...), uint64(version), 10)
-	buffer = strconv.AppendUint(append(buffer, `,"updated_ms":`...), 1_790_000_000_000+choice>>36, 10)
+	choice, offset := random.nextBits(), len(buffer)
+	buffer = slices.Grow(buffer, end+overrunBytes-offset)[:end+overrunBytes]
+	offset = putDigits(buffer, putText(buffer, offset, `{"scan_id":"`), random.nextBits(), maxDigitCount)
+	offset = putDigits(buffer, offset, random.nextBits(), maxDigitCount)
+	offset = putText(buffer, putText(buffer, offset, `","status":"`), statuses[choice&7])
+	offset = putDecimal(buffer, putText(buffer, offset, `","seq":`), uint64(version))
+	offset = putDecimal(buffer, putText(buffer, offset, `,"updated_ms":`), 1_790_000_000_000+choice>>36)
 	// Optional fields start at a random one and stop at the first that does not fit.
-	first := int(choice >> 8 & 0xff)
-	for count := 0; ; count++ {
-		extended := d.appendField(buffer, (first+count)%fieldKindCount, count/fieldKindCount, random)
-		if len(extended)+closingBytes > end {
+	first := choice >> 8 & 0xff
+	for count := uint64(0); ; count++ {
+		fieldEnd := d.putField(buffer, offset, fieldKind((first+count)%fieldKindCount), count/fieldKindCount, random.nextBits())
+		if fieldEnd+closingBytes > end {
 			break
 		}
-		buffer = extended
+		offset = fieldEnd
 	}
-	buffer = append(buffer, `,"signature":"`...)
-	for remaining := end - len(buffer) - 2; remaining > 0; remaining -= 12 {
-		buffer = appendDigits(buffer, random.nextBits(), min(remaining, 12))
+	for offset = putText(buffer, offset, `,"signature":"`); offset < end-2; {
+		offset = putDigits(buffer, offset, random.nextBits(), min(end-2-offset, maxDigitCount))
 	}
-	return append(buffer, `"}`...)
+	return buffer[:putText(buffer, offset, `"}`)]
 }
 
 // ParseVersion returns the version that a JSON value states.
@@ -99,36 +103,49 @@ func ParseVersion(value []byte) (version uint32, isStated bool) {
 	return uint32(parsed), err == nil
 }
 
-var fieldNames = [...]string{"recipient", "address", "weight_g", "destination", "service", "position", "origin", "vehicle", "charge_cents"}
+type fieldKind int
 
-const fieldKindCount = len(fieldNames)
+const (
+	recipientField fieldKind = iota
+	addressField
+	weightField
+	destinationField
+	serviceField
+	positionField
+	originField
+	vehicleField
+	chargeField
+	fieldKindCount = iota
+)
 
-// appendField appends one optional field. In a large value, repetition keeps the names distinct.
-func (d *Dataset) appendField(buffer []byte, kind, repetition int, random *randomSource) []byte {
-	buffer = append(append(buffer, `,"`...), fieldNames[kind]...)
+// fieldStarts is indexed by fieldKind.
+var fieldStarts = newWords(`,"recipient`, `,"address`, `,"weight_g`, `,"destination`, `,"service`, `,"position`, `,"origin`, `,"vehicle`, `,"charge_cents`)
+
+// putField writes one optional field, with the content that choice selects. In a large value, repetition keeps the names distinct.
+func (d *Dataset) putField(buffer []byte, offset int, kind fieldKind, repetition, choice uint64) int {
+	offset = putWord(buffer, offset, &fieldStarts[kind])
 	if repetition > 0 {
-		buffer = strconv.AppendInt(buffer, int64(repetition), 10)
+		offset = putDecimal(buffer, offset, repetition)
 	}
-	buffer = append(buffer, `":`...)
-	choice := random.nextBits()
-	name := d.words.names[choice%poolSize]
-	switch fieldNames[kind] {
-	case "weight_g", "charge_cents":
-		return strconv.AppendUint(buffer, 50+choice%40_000, 10)
-	case "position":
-		buffer = strconv.AppendUint(append(buffer, '['), 35_000_000+choice%25_000_000, 10)
-		return append(strconv.AppendUint(append(buffer, ','), choice>>32%30_000_000, 10), ']')
-	case "recipient":
-		buffer = append(append(append(append(buffer, '"'), name...), ' '), d.words.names[choice>>16%poolSize]...)
-	case "address":
-		buffer = append(strconv.AppendUint(append(buffer, '"'), 1+choice>>16%300, 10), ' ')
-		buffer = appendDigits(append(append(buffer, name...), " Road, "...), choice>>32, 6)
-	case "destination", "origin":
-		buffer = append(append(buffer, '"'), d.words.cities[choice%poolSize]...)
-	case "service":
-		buffer = append(append(buffer, '"'), services[choice&3]...)
-	case "vehicle":
-		buffer = appendDigits(append(buffer, `"TRK-`...), choice, 4)
+	offset = putText(buffer, offset, `":"`)
+	name := &d.words.names[choice%poolSize]
+	switch kind {
+	case weightField, chargeField:
+		return putDecimal(buffer, offset-1, 50+choice%40_000)
+	case positionField:
+		offset = putDecimal(buffer, putText(buffer, offset-1, "["), 35_000_000+choice%25_000_000)
+		return putText(buffer, putDecimal(buffer, putText(buffer, offset, ","), choice>>32%30_000_000), "]")
+	case recipientField:
+		offset = putWord(buffer, putText(buffer, putWord(buffer, offset, name), " "), &d.words.names[choice>>16%poolSize])
+	case addressField:
+		offset = putWord(buffer, putText(buffer, putDecimal(buffer, offset, 1+choice>>16%300), " "), name)
+		offset = putDigits(buffer, putText(buffer, offset, " Road, "), choice>>32, 6)
+	case destinationField, originField:
+		offset = putWord(buffer, offset, &d.words.cities[choice%poolSize])
+	case serviceField:
+		offset = putWord(buffer, offset, &services[choice&3])
+	case vehicleField:
+		offset = putDigits(buffer, putText(buffer, offset, "TRK-"), choice, 4)
 	}
-	return append(buffer, '"')
+	return putText(buffer, offset, `"`)
 }
