@@ -80,24 +80,24 @@ func (s *session) discardOutcomes() (byteCount int) {
 	return byteCount
 }
 
-// sessionSeed keeps a client from choosing IDs that collide.
-var sessionSeed = maphash.MakeSeed()
 
 // sessionTable is a hash table with linear probing. Unlike a map, it lets the applier prefetch a session without waiting for it.
 type sessionTable struct {
 	// slots is empty, or its length is a power of two and over twice count.
 	slots []*session
 	count int
+	// seed keeps a client from choosing IDs that collide.
+	seed maphash.Seed
 	// mutex guards the applier's changes of slots against contains.
 	mutex sync.Mutex
 }
 
-func getSessionHash(id *SessionID) int { return int(maphash.Bytes(sessionSeed, id[:]) >> 33) }
+func (t *sessionTable) getHash(id *SessionID) int { return int(maphash.Bytes(t.seed, id[:]) >> 33) }
 
 // findSlot returns the slot that has id, or else an empty one. slots must not be empty.
-func findSlot(slots []*session, id *SessionID) **session {
-	for index := getSessionHash(id); ; index++ {
-		if slot := &slots[index&(len(slots)-1)]; *slot == nil || (*slot).id == *id {
+func (t *sessionTable) findSlot(id *SessionID) **session {
+	for index := t.getHash(id); ; index++ {
+		if slot := &t.slots[index&(len(t.slots)-1)]; *slot == nil || (*slot).id == *id {
 			return slot
 		}
 	}
@@ -107,7 +107,7 @@ func (t *sessionTable) find(id *SessionID) *session {
 	if t.count == 0 {
 		return nil
 	}
-	return *findSlot(t.slots, id)
+	return *t.findSlot(id)
 }
 
 // contains may run beside the application of entries.
@@ -125,7 +125,7 @@ func (t *sessionTable) insert(added *session) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	*findSlot(t.slots, &added.id) = added
+	*t.findSlot(&added.id) = added
 	t.count++
 }
 
@@ -139,13 +139,12 @@ func (t *sessionTable) replaceAll(sessions []*session) {
 	for slotCount <= 2*len(sessions) {
 		slotCount *= 2
 	}
-	slots := make([]*session, slotCount)
-	for _, kept := range sessions {
-		*findSlot(slots, &kept.id) = kept
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.slots, t.count = slots, len(sessions)
+	t.slots, t.count, t.seed = make([]*session, slotCount), len(sessions), maphash.MakeSeed()
+	for _, kept := range sessions {
+		*t.findSlot(&kept.id) = kept
+	}
 }
 
 // prefetchSessions starts loading the sessions of commands, so that their cache misses overlap.
@@ -157,6 +156,6 @@ func (t *sessionTable) prefetchSessions(commands []Command) {
 		prefetch.ReadSlice(t.slots)
 	}
 	for index := range commands {
-		prefetch.Write(t.slots[getSessionHash(&commands[index].Session)&(len(t.slots)-1)])
+		prefetch.Read(t.slots[t.getHash(&commands[index].Session)&(len(t.slots)-1)])
 	}
 }
