@@ -46,6 +46,9 @@ type exchange struct {
 	connection *grpc.ClientConn
 	cancel     context.CancelFunc
 	wake       chan struct{}
+	// These are buffers of handleResponses.
+	answers          []wire.WriteAnswer
+	answeredAttempts []writeAttempt
 
 	mutex sync.Mutex // Guards the fields below.
 	err   *Error     // Set once, when the stream fails.
@@ -118,6 +121,7 @@ func (e *exchange) runSender(ctx context.Context) {
 	e.mutex.Lock()
 	e.upload.acknowledgedBytes = rpc.GetAcknowledgedBytes(e.getSocket())
 	e.mutex.Unlock()
+	sender := rpc.NewSender(stream, func() { wait.Notify(e.wake) })
 	go e.runReceiver(stream)
 	var (
 		reads []*readCall
@@ -131,7 +135,7 @@ func (e *exchange) runSender(ctx context.Context) {
 			fields = rpc.AppendFieldHeader(fields, writesField, len(writes.packed))
 		}
 		// io.EOF means that the stream has ended, and the receiver gets the reason.
-		if err := stream.SendMsg(rpc.Raw(bytes.Join([][]byte{fields, writes.packed}, nil))); err != nil && !errors.Is(err, io.EOF) {
+		if err := sender.Send(fields, writes.packed); err != nil && !errors.Is(err, io.EOF) {
 			e.fail(convertStreamError(e.node.address, err), true)
 		}
 		fields, writes.packed = fields[:0], writes.packed[:0]
@@ -141,6 +145,9 @@ func (e *exchange) runSender(ctx context.Context) {
 		case <-e.wake:
 		case <-ctx.Done():
 			return
+		}
+		if !sender.IsWritable() {
+			continue
 		}
 		now := getMonotonicTime()
 		e.packWrites(&writes, now)
@@ -187,49 +194,54 @@ func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Reques
 	e.mutex.Lock()
 	e.window.roundTripTime = roundTripTime
 	e.mutex.Unlock()
-	var (
-		answers  []wire.WriteAnswer
-		attempts []writeAttempt
-	)
-	for {
-		var buffer rpc.Raw
-		var responses rootdiffv1.Responses
-		err := stream.RecvMsg(&buffer)
-		if err == nil {
-			err = responses.UnmarshalVTUnsafe(buffer)
-		}
-		if err == nil {
-			answers, err = wire.DecodeWriteAnswers(answers[:0], responses.Writes)
-		}
-		if err != nil {
-			// Only an error that the node has returned has details.
-			wasRefused := header == nil && len(status.Convert(err).Details()) > 0
-			e.fail(convertStreamError(e.node.address, err), !wasRefused)
-			return
-		}
-		now := getMonotonicTime()
-		e.mutex.Lock()
-		e.silence.Reset()
-		if len(answers) > 0 {
-			e.slot = sendSlot{time.Duration(responses.SendSlotUs) * time.Microsecond, time.Duration(responses.BatchWindowUs) * time.Microsecond}
-			attempts = e.takeAttempts(attempts[:0], answers, now)
-		}
-		e.wakeIfSendable(now)
-		e.mutex.Unlock()
-		resultCount := len(answers) + len(responses.Reads) + len(responses.Roots) + len(responses.Pages)
-		if resultCount > 0 && e.node.silenceCount.Load() != 0 {
-			e.node.silenceCount.Store(0)
-		}
-		if len(answers) > 0 {
-			e.deliverAnswers(attempts, answers)
-		}
-		if resultCount > 1 {
-			buffer = nil // No single result may recycle it.
-		}
-		deliverReads(e, responses.Reads, buffer)
-		deliverReads(e, responses.Roots, buffer)
-		deliverReads(e, responses.Pages, buffer)
+	var err error
+	if e.lane == writeLane || e.lane == readLane {
+		err = rpc.ReceiveEach(stream, func(message []byte) error { return e.handleResponses(bytes.Clone(message)) })
 	}
+	// Pages may wait for a decoder, so they stay off the connection's reader.
+	for err == nil {
+		var buffer rpc.Raw
+		if err = stream.RecvMsg(&buffer); err == nil {
+			err = e.handleResponses(buffer)
+		}
+	}
+	// Only an error that the node has returned has details.
+	wasRefused := header == nil && len(status.Convert(err).Details()) > 0
+	e.fail(convertStreamError(e.node.address, err), !wasRefused)
+}
+
+// handleResponses takes ownership of buffer. It blocks only for pages.
+func (e *exchange) handleResponses(buffer []byte) (err error) {
+	var responses rootdiffv1.Responses
+	if err := responses.UnmarshalVTUnsafe(buffer); err != nil {
+		return err
+	}
+	if e.answers, err = wire.DecodeWriteAnswers(e.answers[:0], responses.Writes); err != nil {
+		return err
+	}
+	now := getMonotonicTime()
+	e.mutex.Lock()
+	e.silence.Reset()
+	if len(e.answers) > 0 {
+		e.slot = sendSlot{time.Duration(responses.SendSlotUs) * time.Microsecond, time.Duration(responses.BatchWindowUs) * time.Microsecond}
+		e.answeredAttempts = e.takeAttempts(e.answeredAttempts[:0], e.answers, now)
+		e.wakeIfSendable(now)
+	}
+	e.mutex.Unlock()
+	resultCount := len(e.answers) + len(responses.Reads) + len(responses.Roots) + len(responses.Pages)
+	if resultCount > 0 && e.node.silenceCount.Load() != 0 {
+		e.node.silenceCount.Store(0)
+	}
+	if len(e.answers) > 0 {
+		e.deliverAnswers(e.answeredAttempts, e.answers)
+	}
+	if resultCount > 1 {
+		buffer = nil // No single result may recycle it.
+	}
+	deliverReads(e, responses.Reads, buffer)
+	deliverReads(e, responses.Roots, buffer)
+	deliverReads(e, responses.Pages, buffer)
+	return nil
 }
 
 func deliverReads[Result readResult](e *exchange, results []Result, buffer []byte) {

@@ -23,6 +23,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -253,6 +254,14 @@ type replyDropper struct {
 }
 
 func (d replyDropper) RecvMsg(message any) error {
+	if handler, isHandler := message.(rpc.MessageHandler); isHandler {
+		return d.ClientStream.RecvMsg(rpc.MessageHandler(func(encoded []byte) error {
+			if d.isDropping.Load() {
+				return nil
+			}
+			return handler(encoded)
+		}))
+	}
 	for {
 		if err := d.ClientStream.RecvMsg(message); err != nil || !d.isDropping.Load() {
 			return err

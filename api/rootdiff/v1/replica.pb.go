@@ -344,7 +344,7 @@ type Requests struct {
 	Roots  []*RootRead `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	Pages  []*PageRead `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
 	// The time of sending, in microseconds of any clock of the client's. Unless it is 0, a node that
-	// proposes writes in rounds answers with a send slot.
+	// proposes writes in rounds answers with a send slot, and the stream may have no later pages.
 	SentAtUs      uint64 `protobuf:"varint,15,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1,18 +1,22 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
@@ -52,39 +56,80 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
 	defer e.consumer.Close()
 	go e.outbox.runSender()
-	for {
+	if err := e.receiveRequests(stream); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return e.outbox.drain()
+}
+
+// receiveRequests dispatches each message, and sends the responses that are then ready, which saves a wake-up and stops
+// it from reading while the client does not. Page reads need this goroutine, since they may wait for a disk. A paced
+// stream has none, so it continues on the connection's reader, in that reader's buffer.
+func (e *exchangeHandler) receiveRequests(stream grpc.ServerStream) error {
+	for isPaced := false; !isPaced || !rpc.IsFramed(e.ctx); {
 		var requests rootdiffv1.Requests
-		if err := stream.RecvMsg(&requests); errors.Is(err, io.EOF) {
-			return e.outbox.drain()
-		} else if err != nil {
+		if err := stream.RecvMsg(&requests); err != nil {
 			return err
 		}
-		writeCount, err := wire.CountShardWrites(requests.Writes)
+		isPaced = requests.SentAtUs != 0
+		isReady, err := e.dispatchRequests(&requests)
+		if isReady {
+			err = e.outbox.sendMessages(false)
+		}
 		if err != nil {
 			return err
 		}
-		var slot sendSlot
-		if len(requests.Writes) > 0 || requests.SentAtUs != 0 {
-			untilRound, window := node.host.GetNextRound()
-			slot = newSendSlot(requests.SentAtUs, untilRound, window)
-		}
-		if count := e.outbox.beginRequests(writeCount+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
-			return apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
-		}
-		if writeCount > 0 {
-			e.submitWrites(requests.Writes)
-		}
-		for _, request := range requests.Reads {
-			e.submitKeyRead(request)
-		}
-		for _, request := range requests.Roots {
-			e.submitRootRead(request)
-		}
-		e.submitPageReads(requests.Pages)
-		if err := e.outbox.endRequests(); err != nil {
-			return err
-		}
 	}
+	return rpc.ReceiveEach(stream, e.handlePacedMessage)
+}
+
+func (e *exchangeHandler) handlePacedMessage(message []byte) error {
+	// The context ends when the stream's token is revoked.
+	if err := e.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	var requests rootdiffv1.Requests
+	if err := rpc.DecodeRequest(message, &requests); err != nil {
+		return err
+	}
+	if len(requests.Pages) > 0 {
+		return apierror.New(apierror.InvalidArgument, "a stream with sent_at_us has %d page reads, expected 0", len(requests.Pages))
+	}
+	for _, request := range requests.Reads {
+		request.Key = bytes.Clone(request.Key)
+	}
+	isReady, err := e.dispatchRequests(&requests)
+	if isReady {
+		wait.Notify(e.outbox.wake)
+	}
+	return err
+}
+
+// dispatchRequests reports whether responses are ready, which the caller must have sent. It copies the writes.
+func (e *exchangeHandler) dispatchRequests(requests *rootdiffv1.Requests) (isReady bool, _ error) {
+	writeCount, err := wire.CountShardWrites(requests.Writes)
+	if err != nil {
+		return false, err
+	}
+	var slot sendSlot
+	if writeCount > 0 || requests.SentAtUs != 0 {
+		untilRound, window := e.node.host.GetNextRound()
+		slot = newSendSlot(requests.SentAtUs, untilRound, window)
+	}
+	if count := e.outbox.beginRequests(writeCount+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
+		return false, apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
+	}
+	if writeCount > 0 {
+		e.submitWrites(requests.Writes)
+	}
+	for _, request := range requests.Reads {
+		e.submitKeyRead(request)
+	}
+	for _, request := range requests.Roots {
+		e.submitRootRead(request)
+	}
+	e.submitPageReads(requests.Pages)
+	return e.outbox.endRequests(), nil
 }
 
 func (e *exchangeHandler) getQueuedBytes() int {

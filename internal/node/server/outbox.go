@@ -41,9 +41,7 @@ var (
 )
 
 // outbox batches the responses of one stream. Adding a response never blocks, so apply workers can
-// do it. Responses that are ready when a request message has been dispatched are sent by the
-// receiving goroutine, which saves a wake-up and stops it from reading while the client does not;
-// later ones are sent by runSender.
+// do it. The dispatcher of a request message sends the responses that are ready at its end, and runSender the later ones.
 //
 // A message costs the node and the client as much as twenty writes in it. So while the node proposes in
 // rounds, it tells the client when to send one message per round, and answers that with one message.
@@ -135,19 +133,15 @@ func (o *outbox) beginRequests(count int, slot sendSlot) int {
 	return o.countUnanswered()
 }
 
-// endRequests sends the responses that are ready.
-func (o *outbox) endRequests() error {
+// endRequests reports whether responses are ready, for which runSender was not woken.
+func (o *outbox) endRequests() (isReady bool) {
 	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	o.isDispatching = false
-	isReady := o.isWoken
-	if !isReady && !o.isTimerRunning {
+	if !o.isWoken && !o.isTimerRunning {
 		o.restartHeartbeat()
 	}
-	o.mutex.Unlock()
-	if !isReady {
-		return nil
-	}
-	return o.sendMessages(false)
+	return o.isWoken
 }
 
 // restartHeartbeat requires the mutex.

@@ -64,7 +64,7 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 		go o.runSender()
 		dispatch := func(count int, slot sendSlot) {
 			o.beginRequests(count, slot)
-			require.NoError(t, o.endRequests())
+			require.False(t, o.endRequests())
 		}
 		answerAfter := func(delay time.Duration) {
 			time.Sleep(delay)
