@@ -84,6 +84,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Speed
 
+- [Where the time goes](where-the-time-goes.md): phases, tails and limits at full size.
 - [The write path](write-path.md): the cost of a write in a replica.
 - [Write rounds](write-rounds.md): the fixed costs of each batch.
 - [Write latency](write-latency.md): the tail at peak load.

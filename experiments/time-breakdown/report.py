@@ -16,7 +16,7 @@ from typing import Any
 
 Sample = dict[str, Any]
 PHASE_PATTERNS = {
-    "load": r"writing \d+ records",
+    "load": r"real-size: .* writing \d+ records",
     "age": r"sending \d+ writes",
     "catch-up": r"s all-shards  |all-shards took",
     "steady": r"s steady  ",
