@@ -71,6 +71,11 @@ groups:
         expr: increase(rootdiff_time_set_backs_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "Most clocks of a shard went back, so earlier times are no longer readable."}
+      - alert: RootdiffExpirySuspended
+        expr: rootdiff_expiry_suspended_shards > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The time has jumped ahead, so records no longer expire. Check the clocks, and repeat rootdiff expiry add."}
       - alert: RootdiffDiskFilling
         expr: predict_linear(rootdiff_disk_free_bytes[1h], 6 * 3600) < rootdiff_disk_reserve_bytes
         for: 15m

@@ -82,15 +82,18 @@ func printResponse(command *cobra.Command, global *globalFlags, response proto.M
 }
 
 // convertMessage returns the JSON form of an Admin message. Unlike protojson it writes 64-bit integers
-// as numbers, enum values in lower case without their prefix, and a list of bytes as text, or under
-// NAME_base64 if it is not UTF-8.
+// as numbers, enum values in lower case without their prefix, and bytes as text, or under
+// NAME_base64 if they are not UTF-8.
 func convertMessage(message protoreflect.Message) map[string]any {
 	object := map[string]any{}
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		field := fields.Get(index)
 		name := string(field.Name())
-		if !field.IsList() {
+		if !field.IsList() && field.Kind() == protoreflect.BytesKind && !utf8.Valid(message.Get(field).Bytes()) {
+			object[name+"_base64"] = message.Get(field).Bytes()
+			continue
+		} else if !field.IsList() {
 			object[name] = convertValue(field, message.Get(field))
 			continue
 		}

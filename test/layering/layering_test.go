@@ -24,7 +24,7 @@ var sharedPackages = []string{
 // nodeLayers lists the packages of a node from the top. Each imports only lower layers and sharedPackages.
 var nodeLayers = [][]string{
 	{"internal/node/server"},
-	{"internal/node/gateway", "internal/consumer/push", "internal/node/raftobserver"},
+	{"internal/node/gateway", "internal/node/expiry", "internal/consumer/push", "internal/node/raftobserver"},
 	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
 	{"internal/consumer/registry"},
 	{"internal/consumer/group"},
@@ -37,7 +37,7 @@ var nodeLayers = [][]string{
 	{"internal/replication/multiraft/election"},
 	{"internal/replication/multiraft/timing"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
-	{"internal/protocol/bulkencode", "internal/base/symbolcode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
+	{"internal/protocol/bulkencode", "internal/protocol/deadline", "internal/base/symbolcode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

@@ -2758,7 +2758,7 @@ var File_api_rootdiff_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\x1a\x1capi/rootdiff/v1/groups.proto\"\xa0\x01\n" +
+	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\"\xa0\x01\n" +
 	"\rClusterConfig\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
@@ -2974,7 +2974,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x1bRECOVERY_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_ACTION_RESTART\x10\x01\x12\x19\n" +
 	"\x15RECOVERY_ACTION_EMPTY\x10\x02\x12\x18\n" +
-	"\x14RECOVERY_ACTION_NONE\x10\x032\x8d\v\n" +
+	"\x14RECOVERY_ACTION_NONE\x10\x032\x99\r\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2990,7 +2990,10 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12S\n" +
 	"\fHoldConsumer\x12 .rootdiff.v1.HoldConsumerRequest\x1a!.rootdiff.v1.HoldConsumerResponse\x12\\\n" +
 	"\x0fReleaseConsumer\x12#.rootdiff.v1.ReleaseConsumerRequest\x1a$.rootdiff.v1.ReleaseConsumerResponse\x12S\n" +
-	"\fSeekConsumer\x12 .rootdiff.v1.SeekConsumerRequest\x1a!.rootdiff.v1.SeekConsumerResponse\x12P\n" +
+	"\fSeekConsumer\x12 .rootdiff.v1.SeekConsumerRequest\x1a!.rootdiff.v1.SeekConsumerResponse\x12K\n" +
+	"\rAddExpiryRule\x12!.rootdiff.v1.AddExpiryRuleRequest\x1a\x17.rootdiff.v1.ExpiryRule\x12\\\n" +
+	"\x0fListExpiryRules\x12#.rootdiff.v1.ListExpiryRulesRequest\x1a$.rootdiff.v1.ListExpiryRulesResponse\x12_\n" +
+	"\x10RemoveExpiryRule\x12$.rootdiff.v1.RemoveExpiryRuleRequest\x1a%.rootdiff.v1.RemoveExpiryRuleResponse\x12P\n" +
 	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
@@ -3012,50 +3015,56 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
-	(NodeState)(0),                  // 0: rootdiff.v1.NodeState
-	(RecoveryAction)(0),             // 1: rootdiff.v1.RecoveryAction
-	(*ClusterConfig)(nil),           // 2: rootdiff.v1.ClusterConfig
-	(*InitRequest)(nil),             // 3: rootdiff.v1.InitRequest
-	(*InitResponse)(nil),            // 4: rootdiff.v1.InitResponse
-	(*NodeStatus)(nil),              // 5: rootdiff.v1.NodeStatus
-	(*GroupStatus)(nil),             // 6: rootdiff.v1.GroupStatus
-	(*RecoverRequest)(nil),          // 7: rootdiff.v1.RecoverRequest
-	(*GroupRecovery)(nil),           // 8: rootdiff.v1.GroupRecovery
-	(*RecoverResponse)(nil),         // 9: rootdiff.v1.RecoverResponse
-	(*StatusRequest)(nil),           // 10: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),          // 11: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),        // 12: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 13: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),            // 14: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),           // 15: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),           // 16: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),          // 17: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),       // 18: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),      // 19: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),      // 20: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),     // 21: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),        // 22: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),    // 23: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),          // 24: rootdiff.v1.ConsumerStatus
-	(*SlotStatus)(nil),              // 25: rootdiff.v1.SlotStatus
-	(*ListConsumersResponse)(nil),   // 26: rootdiff.v1.ListConsumersResponse
-	(*HoldConsumerRequest)(nil),     // 27: rootdiff.v1.HoldConsumerRequest
-	(*HoldConsumerResponse)(nil),    // 28: rootdiff.v1.HoldConsumerResponse
-	(*ReleaseConsumerRequest)(nil),  // 29: rootdiff.v1.ReleaseConsumerRequest
-	(*ReleaseConsumerResponse)(nil), // 30: rootdiff.v1.ReleaseConsumerResponse
-	(*SeekConsumerRequest)(nil),     // 31: rootdiff.v1.SeekConsumerRequest
-	(*SeekConsumerResponse)(nil),    // 32: rootdiff.v1.SeekConsumerResponse
-	(*RemoveConsumerRequest)(nil),   // 33: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),  // 34: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                   // 35: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),      // 36: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),     // 37: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),       // 38: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),      // 39: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),      // 40: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),     // 41: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),  // 42: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),          // 43: rootdiff.v1.BlockingMember
+	(NodeState)(0),                   // 0: rootdiff.v1.NodeState
+	(RecoveryAction)(0),              // 1: rootdiff.v1.RecoveryAction
+	(*ClusterConfig)(nil),            // 2: rootdiff.v1.ClusterConfig
+	(*InitRequest)(nil),              // 3: rootdiff.v1.InitRequest
+	(*InitResponse)(nil),             // 4: rootdiff.v1.InitResponse
+	(*NodeStatus)(nil),               // 5: rootdiff.v1.NodeStatus
+	(*GroupStatus)(nil),              // 6: rootdiff.v1.GroupStatus
+	(*RecoverRequest)(nil),           // 7: rootdiff.v1.RecoverRequest
+	(*GroupRecovery)(nil),            // 8: rootdiff.v1.GroupRecovery
+	(*RecoverResponse)(nil),          // 9: rootdiff.v1.RecoverResponse
+	(*StatusRequest)(nil),            // 10: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),           // 11: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),         // 12: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 13: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 14: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),            // 15: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),            // 16: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),           // 17: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),        // 18: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),       // 19: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),       // 20: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),      // 21: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),         // 22: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),     // 23: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),           // 24: rootdiff.v1.ConsumerStatus
+	(*SlotStatus)(nil),               // 25: rootdiff.v1.SlotStatus
+	(*ListConsumersResponse)(nil),    // 26: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),      // 27: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),     // 28: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),   // 29: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil),  // 30: rootdiff.v1.ReleaseConsumerResponse
+	(*SeekConsumerRequest)(nil),      // 31: rootdiff.v1.SeekConsumerRequest
+	(*SeekConsumerResponse)(nil),     // 32: rootdiff.v1.SeekConsumerResponse
+	(*RemoveConsumerRequest)(nil),    // 33: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),   // 34: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                    // 35: rootdiff.v1.Token
+	(*CreateTokenRequest)(nil),       // 36: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 37: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 38: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 39: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 40: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 41: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),   // 42: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),           // 43: rootdiff.v1.BlockingMember
+	(*AddExpiryRuleRequest)(nil),     // 44: rootdiff.v1.AddExpiryRuleRequest
+	(*ListExpiryRulesRequest)(nil),   // 45: rootdiff.v1.ListExpiryRulesRequest
+	(*RemoveExpiryRuleRequest)(nil),  // 46: rootdiff.v1.RemoveExpiryRuleRequest
+	(*ExpiryRule)(nil),               // 47: rootdiff.v1.ExpiryRule
+	(*ListExpiryRulesResponse)(nil),  // 48: rootdiff.v1.ListExpiryRulesResponse
+	(*RemoveExpiryRuleResponse)(nil), // 49: rootdiff.v1.RemoveExpiryRuleResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3090,30 +3099,36 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	27, // 29: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
 	29, // 30: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
 	31, // 31: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
-	36, // 32: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	38, // 33: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	40, // 34: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	42, // 35: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	4,  // 36: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	11, // 37: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	13, // 38: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	15, // 39: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	17, // 40: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	19, // 41: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	21, // 42: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	9,  // 43: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
-	2,  // 44: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	26, // 45: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	34, // 46: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	28, // 47: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	30, // 48: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	32, // 49: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
-	37, // 50: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	39, // 51: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	41, // 52: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	41, // 53: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	36, // [36:54] is the sub-list for method output_type
-	18, // [18:36] is the sub-list for method input_type
+	44, // 32: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
+	45, // 33: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
+	46, // 34: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
+	36, // 35: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	38, // 36: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	40, // 37: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	42, // 38: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	4,  // 39: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	11, // 40: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	13, // 41: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	15, // 42: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	17, // 43: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	19, // 44: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	21, // 45: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	9,  // 46: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
+	2,  // 47: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	26, // 48: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	34, // 49: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	28, // 50: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	30, // 51: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	32, // 52: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	47, // 53: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
+	48, // 54: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
+	49, // 55: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
+	37, // 56: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	39, // 57: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	41, // 58: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	41, // 59: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	39, // [39:60] is the sub-list for method output_type
+	18, // [18:39] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -3124,6 +3139,7 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	if File_api_rootdiff_v1_admin_proto != nil {
 		return
 	}
+	file_api_rootdiff_v1_expiry_proto_init()
 	file_api_rootdiff_v1_groups_proto_init()
 	file_api_rootdiff_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_rootdiff_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}

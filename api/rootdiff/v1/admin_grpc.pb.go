@@ -19,24 +19,27 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Init_FullMethodName            = "/rootdiff.v1.Admin/Init"
-	Admin_Status_FullMethodName          = "/rootdiff.v1.Admin/Status"
-	Admin_ListNodes_FullMethodName       = "/rootdiff.v1.Admin/ListNodes"
-	Admin_Drain_FullMethodName           = "/rootdiff.v1.Admin/Drain"
-	Admin_Remove_FullMethodName          = "/rootdiff.v1.Admin/Remove"
-	Admin_SafeToStop_FullMethodName      = "/rootdiff.v1.Admin/SafeToStop"
-	Admin_ConfirmDisk_FullMethodName     = "/rootdiff.v1.Admin/ConfirmDisk"
-	Admin_Recover_FullMethodName         = "/rootdiff.v1.Admin/Recover"
-	Admin_SetConfig_FullMethodName       = "/rootdiff.v1.Admin/SetConfig"
-	Admin_ListConsumers_FullMethodName   = "/rootdiff.v1.Admin/ListConsumers"
-	Admin_RemoveConsumer_FullMethodName  = "/rootdiff.v1.Admin/RemoveConsumer"
-	Admin_HoldConsumer_FullMethodName    = "/rootdiff.v1.Admin/HoldConsumer"
-	Admin_ReleaseConsumer_FullMethodName = "/rootdiff.v1.Admin/ReleaseConsumer"
-	Admin_SeekConsumer_FullMethodName    = "/rootdiff.v1.Admin/SeekConsumer"
-	Admin_CreateToken_FullMethodName     = "/rootdiff.v1.Admin/CreateToken"
-	Admin_ListTokens_FullMethodName      = "/rootdiff.v1.Admin/ListTokens"
-	Admin_RevokeToken_FullMethodName     = "/rootdiff.v1.Admin/RevokeToken"
-	Admin_CheckRevocation_FullMethodName = "/rootdiff.v1.Admin/CheckRevocation"
+	Admin_Init_FullMethodName             = "/rootdiff.v1.Admin/Init"
+	Admin_Status_FullMethodName           = "/rootdiff.v1.Admin/Status"
+	Admin_ListNodes_FullMethodName        = "/rootdiff.v1.Admin/ListNodes"
+	Admin_Drain_FullMethodName            = "/rootdiff.v1.Admin/Drain"
+	Admin_Remove_FullMethodName           = "/rootdiff.v1.Admin/Remove"
+	Admin_SafeToStop_FullMethodName       = "/rootdiff.v1.Admin/SafeToStop"
+	Admin_ConfirmDisk_FullMethodName      = "/rootdiff.v1.Admin/ConfirmDisk"
+	Admin_Recover_FullMethodName          = "/rootdiff.v1.Admin/Recover"
+	Admin_SetConfig_FullMethodName        = "/rootdiff.v1.Admin/SetConfig"
+	Admin_ListConsumers_FullMethodName    = "/rootdiff.v1.Admin/ListConsumers"
+	Admin_RemoveConsumer_FullMethodName   = "/rootdiff.v1.Admin/RemoveConsumer"
+	Admin_HoldConsumer_FullMethodName     = "/rootdiff.v1.Admin/HoldConsumer"
+	Admin_ReleaseConsumer_FullMethodName  = "/rootdiff.v1.Admin/ReleaseConsumer"
+	Admin_SeekConsumer_FullMethodName     = "/rootdiff.v1.Admin/SeekConsumer"
+	Admin_AddExpiryRule_FullMethodName    = "/rootdiff.v1.Admin/AddExpiryRule"
+	Admin_ListExpiryRules_FullMethodName  = "/rootdiff.v1.Admin/ListExpiryRules"
+	Admin_RemoveExpiryRule_FullMethodName = "/rootdiff.v1.Admin/RemoveExpiryRule"
+	Admin_CreateToken_FullMethodName      = "/rootdiff.v1.Admin/CreateToken"
+	Admin_ListTokens_FullMethodName       = "/rootdiff.v1.Admin/ListTokens"
+	Admin_RevokeToken_FullMethodName      = "/rootdiff.v1.Admin/RevokeToken"
+	Admin_CheckRevocation_FullMethodName  = "/rootdiff.v1.Admin/CheckRevocation"
 )
 
 // AdminClient is the client API for Admin service.
@@ -73,6 +76,10 @@ type AdminClient interface {
 	ReleaseConsumer(ctx context.Context, in *ReleaseConsumerRequest, opts ...grpc.CallOption) (*ReleaseConsumerResponse, error)
 	// SeekConsumer replaces the cursors that the cluster stores for a group. It fails with condition_failed unless the group has stopped.
 	SeekConsumer(ctx context.Context, in *SeekConsumerRequest, opts ...grpc.CallOption) (*SeekConsumerResponse, error)
+	// AddExpiryRule also changes the rate of an existing rule, and resumes a suspended one.
+	AddExpiryRule(ctx context.Context, in *AddExpiryRuleRequest, opts ...grpc.CallOption) (*ExpiryRule, error)
+	ListExpiryRules(ctx context.Context, in *ListExpiryRulesRequest, opts ...grpc.CallOption) (*ListExpiryRulesResponse, error)
+	RemoveExpiryRule(ctx context.Context, in *RemoveExpiryRuleRequest, opts ...grpc.CallOption) (*RemoveExpiryRuleResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
@@ -229,6 +236,36 @@ func (c *adminClient) SeekConsumer(ctx context.Context, in *SeekConsumerRequest,
 	return out, nil
 }
 
+func (c *adminClient) AddExpiryRule(ctx context.Context, in *AddExpiryRuleRequest, opts ...grpc.CallOption) (*ExpiryRule, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExpiryRule)
+	err := c.cc.Invoke(ctx, Admin_AddExpiryRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListExpiryRules(ctx context.Context, in *ListExpiryRulesRequest, opts ...grpc.CallOption) (*ListExpiryRulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListExpiryRulesResponse)
+	err := c.cc.Invoke(ctx, Admin_ListExpiryRules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RemoveExpiryRule(ctx context.Context, in *RemoveExpiryRuleRequest, opts ...grpc.CallOption) (*RemoveExpiryRuleResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RemoveExpiryRuleResponse)
+	err := c.cc.Invoke(ctx, Admin_RemoveExpiryRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateTokenResponse)
@@ -303,6 +340,10 @@ type AdminServer interface {
 	ReleaseConsumer(context.Context, *ReleaseConsumerRequest) (*ReleaseConsumerResponse, error)
 	// SeekConsumer replaces the cursors that the cluster stores for a group. It fails with condition_failed unless the group has stopped.
 	SeekConsumer(context.Context, *SeekConsumerRequest) (*SeekConsumerResponse, error)
+	// AddExpiryRule also changes the rate of an existing rule, and resumes a suspended one.
+	AddExpiryRule(context.Context, *AddExpiryRuleRequest) (*ExpiryRule, error)
+	ListExpiryRules(context.Context, *ListExpiryRulesRequest) (*ListExpiryRulesResponse, error)
+	RemoveExpiryRule(context.Context, *RemoveExpiryRuleRequest) (*RemoveExpiryRuleResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
@@ -360,6 +401,15 @@ func (UnimplementedAdminServer) ReleaseConsumer(context.Context, *ReleaseConsume
 }
 func (UnimplementedAdminServer) SeekConsumer(context.Context, *SeekConsumerRequest) (*SeekConsumerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SeekConsumer not implemented")
+}
+func (UnimplementedAdminServer) AddExpiryRule(context.Context, *AddExpiryRuleRequest) (*ExpiryRule, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddExpiryRule not implemented")
+}
+func (UnimplementedAdminServer) ListExpiryRules(context.Context, *ListExpiryRulesRequest) (*ListExpiryRulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListExpiryRules not implemented")
+}
+func (UnimplementedAdminServer) RemoveExpiryRule(context.Context, *RemoveExpiryRuleRequest) (*RemoveExpiryRuleResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RemoveExpiryRule not implemented")
 }
 func (UnimplementedAdminServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -646,6 +696,60 @@ func _Admin_SeekConsumer_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AddExpiryRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AddExpiryRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AddExpiryRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AddExpiryRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AddExpiryRule(ctx, req.(*AddExpiryRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListExpiryRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListExpiryRulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListExpiryRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListExpiryRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListExpiryRules(ctx, req.(*ListExpiryRulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RemoveExpiryRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RemoveExpiryRuleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RemoveExpiryRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RemoveExpiryRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RemoveExpiryRule(ctx, req.(*RemoveExpiryRuleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateTokenRequest)
 	if err := dec(in); err != nil {
@@ -780,6 +884,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SeekConsumer",
 			Handler:    _Admin_SeekConsumer_Handler,
+		},
+		{
+			MethodName: "AddExpiryRule",
+			Handler:    _Admin_AddExpiryRule_Handler,
+		},
+		{
+			MethodName: "ListExpiryRules",
+			Handler:    _Admin_ListExpiryRules_Handler,
+		},
+		{
+			MethodName: "RemoveExpiryRule",
+			Handler:    _Admin_RemoveExpiryRule_Handler,
 		},
 		{
 			MethodName: "CreateToken",

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 )
 
@@ -52,6 +53,7 @@ type Load struct {
 	// HealthProblem says why the node is unhealthy, or is empty.
 	HealthProblem   string
 	SubscriberCount int
+	ExpiryStatuses  []*rootdiffv1.ExpiryStatus
 }
 
 // ShardContents is the size of a replica and the generation of its latest published root.

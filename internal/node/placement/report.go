@@ -104,7 +104,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 	report := &peerpb.NodeReport{
 		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
 		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull, HealthProblem: load.HealthProblem,
-		Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion,
+		Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion, ExpiryStatuses: load.ExpiryStatuses,
 		HasUnsavedTokens: a.getState().Tokens.GetVersion() > a.savedTokensVersion.Load(), DiskProofProblem: a.host.Load().DescribeDiskProofProblem(),
 	}
 	for _, group := range a.host.Load().ListGroups() {

@@ -30,7 +30,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		ClusterId: state.ClusterId, Version: state.Version, Config: state.Config,
 		InitialNodeCount: state.InitialNodeCount, InitRequestId: state.InitRequestId,
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
-		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens,
+		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens, ExpiryRules: state.ExpiryRules,
 		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
 		FormatVersion: state.FormatVersion, Holds: state.Holds, ForcedVersion: state.ForcedVersion,
 	}

@@ -46,6 +46,7 @@ func (m *metrics) registerComponents(n *node) {
 		n.collectReplication(output)
 		n.collectStorage(output)
 		n.collectConsumers(output)
+		n.collectExpiry(output)
 		n.collectCluster(output)
 	}))
 }

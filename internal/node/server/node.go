@@ -23,6 +23,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/doorbell"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/push"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/expiry"
 	"github.com/fourwinds-freight/rootdiff/internal/node/health"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/node/raftobserver"
@@ -78,6 +79,7 @@ type node struct {
 	relay     *doorbell.Relay
 	catchup   *catchup.Service
 	pushes    *push.Service
+	sweeper   *expiry.Sweeper
 	// budget bounds the memory held for clients.
 	budget *admission.Budget
 	// reportPool carries the reports of a full disk.
@@ -215,6 +217,7 @@ func (n *node) start(ctx context.Context) (err error) {
 	if err := n.startDataPath(slots); err != nil {
 		return err
 	}
+	n.startSweeper(ctx)
 	n.metrics.registerComponents(n)
 	n.transport.Register(n.listeners)
 	n.relay.RegisterPeerService(n.listeners)
@@ -350,6 +353,7 @@ func (n *node) getLoad() placement.Load {
 	load := placement.Load{
 		WriteCounts: map[uint32]uint64{}, Contents: map[uint32]placement.ShardContents{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
 		IsDiskFull: n.isDiskFull.Load(), HealthProblem: n.getReportedProblem(), SubscriberCount: n.relay.Stats().SubscriberCount,
+		ExpiryStatuses: n.sweeper.ListStatuses(),
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()

@@ -41,6 +41,8 @@ type ClusterState struct {
 	// The format of the replicated metadata. 0 means 1.
 	FormatVersion uint32   `protobuf:"varint,11,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	Holds         *HoldSet `protobuf:"bytes,13,opt,name=holds,proto3" json:"holds,omitempty"`
+	// Sorted by prefix. A delta has all of them.
+	ExpiryRules []*v1.ExpiryRule `protobuf:"bytes,60,rep,name=expiry_rules,json=expiryRules,proto3" json:"expiry_rules,omitempty"`
 	// The Unix time in microseconds at which the cluster was created, or 0 if that was before format version 4.
 	VersionBase uint64 `protobuf:"varint,30,opt,name=version_base,json=versionBase,proto3" json:"version_base,omitempty"`
 	// As in rootdiff.v1.Topology.
@@ -161,6 +163,13 @@ func (x *ClusterState) GetFormatVersion() uint32 {
 func (x *ClusterState) GetHolds() *HoldSet {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *ClusterState) GetExpiryRules() []*v1.ExpiryRule {
+	if x != nil {
+		return x.ExpiryRules
 	}
 	return nil
 }
@@ -2591,6 +2600,8 @@ type NodeReport struct {
 	SupportedFormatVersion uint32 `protobuf:"varint,9,opt,name=supported_format_version,json=supportedFormatVersion,proto3" json:"supported_format_version,omitempty"`
 	// The disk space that each hold takes in the shards that the node leads, by name.
 	HeldBytes map[string]uint64 `protobuf:"bytes,20,rep,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Of the shards that the node leads.
+	ExpiryStatuses []*v1.ExpiryStatus `protobuf:"bytes,60,rep,name=expiry_statuses,json=expiryStatuses,proto3" json:"expiry_statuses,omitempty"`
 	// Why the node is unhealthy, or empty.
 	HealthProblem string `protobuf:"bytes,21,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
 	// Those of NodeTarget.probed_node_ids that did not answer.
@@ -2699,6 +2710,13 @@ func (x *NodeReport) GetSupportedFormatVersion() uint32 {
 func (x *NodeReport) GetHeldBytes() map[string]uint64 {
 	if x != nil {
 		return x.HeldBytes
+	}
+	return nil
+}
+
+func (x *NodeReport) GetExpiryStatuses() []*v1.ExpiryStatus {
+	if x != nil {
+		return x.ExpiryStatuses
 	}
 	return nil
 }
@@ -2941,7 +2959,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xb1\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xed\x05\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -2956,7 +2974,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06tokens\x18\n" +
 	" \x01(\v2\x1a.rootdiff.peer.v2.TokenSetR\x06tokens\x12%\n" +
 	"\x0eformat_version\x18\v \x01(\rR\rformatVersion\x12/\n" +
-	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12!\n" +
+	"\x05holds\x18\r \x01(\v2\x19.rootdiff.peer.v2.HoldSetR\x05holds\x12:\n" +
+	"\fexpiry_rules\x18< \x03(\v2\x17.rootdiff.v1.ExpiryRuleR\vexpiryRules\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
 	"\x0eforced_version\x18( \x01(\x04R\rforcedVersionJ\x04\b\f\x10\r\"\xe3\x02\n" +
@@ -3181,7 +3200,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\xd1\x05\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\x95\x06\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -3195,7 +3214,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x12J\n" +
 	"\n" +
-	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v2.NodeReport.HeldBytesEntryR\theldBytes\x12%\n" +
+	"held_bytes\x18\x14 \x03(\v2+.rootdiff.peer.v2.NodeReport.HeldBytesEntryR\theldBytes\x12B\n" +
+	"\x0fexpiry_statuses\x18< \x03(\v2\x19.rootdiff.v1.ExpiryStatusR\x0eexpiryStatuses\x12%\n" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
 	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x12,\n" +
 	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x12,\n" +
@@ -3298,28 +3318,30 @@ var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	nil,                               // 35: rootdiff.peer.v2.GroupUpdate.ProgressEntry
 	nil,                               // 36: rootdiff.peer.v2.NodeReport.HeldBytesEntry
 	(*v1.ClusterConfig)(nil),          // 37: rootdiff.v1.ClusterConfig
-	(*v1.Node)(nil),                   // 38: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 39: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 40: rootdiff.v1.ShardPlacement
-	(*GenerationGap)(nil),             // 41: rootdiff.peer.v2.GenerationGap
-	(*v1.Token)(nil),                  // 42: rootdiff.v1.Token
-	(*OpenSlot)(nil),                  // 43: rootdiff.peer.v2.OpenSlot
-	(*v1.ConsumerReport)(nil),         // 44: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 45: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 46: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 47: rootdiff.v1.Error
-	(*GroupChange)(nil),               // 48: rootdiff.peer.v2.GroupChange
-	(*SlotRecord)(nil),                // 49: rootdiff.peer.v2.SlotRecord
-	(*SlotRecordKey)(nil),             // 50: rootdiff.peer.v2.SlotRecordKey
-	(*GroupRecord)(nil),               // 51: rootdiff.peer.v2.GroupRecord
-	(*RecoveryFence)(nil),             // 52: rootdiff.peer.v2.RecoveryFence
-	(*ReplicaInspection)(nil),         // 53: rootdiff.peer.v2.ReplicaInspection
-	(*ForcedGroup)(nil),               // 54: rootdiff.peer.v2.ForcedGroup
-	(*SlotRequest)(nil),               // 55: rootdiff.peer.v2.SlotRequest
-	(*FenceExchange)(nil),             // 56: rootdiff.peer.v2.FenceExchange
-	(*SlotResponse)(nil),              // 57: rootdiff.peer.v2.SlotResponse
-	(*v1.ConfirmDiskResponse)(nil),    // 58: rootdiff.v1.ConfirmDiskResponse
-	(*RecoveryAcknowledgement)(nil),   // 59: rootdiff.peer.v2.RecoveryAcknowledgement
+	(*v1.ExpiryRule)(nil),             // 38: rootdiff.v1.ExpiryRule
+	(*v1.Node)(nil),                   // 39: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 40: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 41: rootdiff.v1.ShardPlacement
+	(*GenerationGap)(nil),             // 42: rootdiff.peer.v2.GenerationGap
+	(*v1.Token)(nil),                  // 43: rootdiff.v1.Token
+	(*OpenSlot)(nil),                  // 44: rootdiff.peer.v2.OpenSlot
+	(*v1.ConsumerReport)(nil),         // 45: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 46: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 47: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 48: rootdiff.v1.Error
+	(*GroupChange)(nil),               // 49: rootdiff.peer.v2.GroupChange
+	(*SlotRecord)(nil),                // 50: rootdiff.peer.v2.SlotRecord
+	(*SlotRecordKey)(nil),             // 51: rootdiff.peer.v2.SlotRecordKey
+	(*GroupRecord)(nil),               // 52: rootdiff.peer.v2.GroupRecord
+	(*RecoveryFence)(nil),             // 53: rootdiff.peer.v2.RecoveryFence
+	(*ReplicaInspection)(nil),         // 54: rootdiff.peer.v2.ReplicaInspection
+	(*ForcedGroup)(nil),               // 55: rootdiff.peer.v2.ForcedGroup
+	(*v1.ExpiryStatus)(nil),           // 56: rootdiff.v1.ExpiryStatus
+	(*SlotRequest)(nil),               // 57: rootdiff.peer.v2.SlotRequest
+	(*FenceExchange)(nil),             // 58: rootdiff.peer.v2.FenceExchange
+	(*SlotResponse)(nil),              // 59: rootdiff.peer.v2.SlotResponse
+	(*v1.ConfirmDiskResponse)(nil),    // 60: rootdiff.v1.ConfirmDiskResponse
+	(*RecoveryAcknowledgement)(nil),   // 61: rootdiff.peer.v2.RecoveryAcknowledgement
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	37, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3328,90 +3350,92 @@ var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
 	2,  // 3: rootdiff.peer.v2.ClusterState.metadata:type_name -> rootdiff.peer.v2.PlacementRecord
 	3,  // 4: rootdiff.peer.v2.ClusterState.tokens:type_name -> rootdiff.peer.v2.TokenSet
 	5,  // 5: rootdiff.peer.v2.ClusterState.holds:type_name -> rootdiff.peer.v2.HoldSet
-	38, // 6: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
-	39, // 7: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
-	2,  // 8: rootdiff.peer.v2.NodeRecord.initial_shards:type_name -> rootdiff.peer.v2.PlacementRecord
-	40, // 9: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
-	41, // 10: rootdiff.peer.v2.PlacementRecord.gaps:type_name -> rootdiff.peer.v2.GenerationGap
-	4,  // 11: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
-	42, // 12: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
-	6,  // 13: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
-	7,  // 14: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
-	43, // 15: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
-	44, // 16: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	9,  // 17: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
-	8,  // 18: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
-	11, // 19: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
-	35, // 20: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
-	45, // 21: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 22: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
-	46, // 23: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	47, // 24: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 25: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 26: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	44, // 27: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 28: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
-	48, // 29: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
-	49, // 30: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	50, // 31: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
-	0,  // 32: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 33: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	49, // 34: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	51, // 35: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
-	0,  // 36: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
-	52, // 37: rootdiff.peer.v2.MembershipFile.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	21, // 38: rootdiff.peer.v2.InspectNodeRequest.target:type_name -> rootdiff.peer.v2.NodeTarget
-	52, // 39: rootdiff.peer.v2.NodeInspection.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	0,  // 40: rootdiff.peer.v2.NodeInspection.state:type_name -> rootdiff.peer.v2.ClusterState
-	53, // 41: rootdiff.peer.v2.NodeInspection.replicas:type_name -> rootdiff.peer.v2.ReplicaInspection
-	21, // 42: rootdiff.peer.v2.RecoveryOrder.target:type_name -> rootdiff.peer.v2.NodeTarget
-	54, // 43: rootdiff.peer.v2.RecoveryOrder.groups:type_name -> rootdiff.peer.v2.ForcedGroup
-	0,  // 44: rootdiff.peer.v2.RecoveryOrder.state:type_name -> rootdiff.peer.v2.ClusterState
-	52, // 45: rootdiff.peer.v2.IdentifyResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	38, // 46: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 47: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
-	52, // 48: rootdiff.peer.v2.JoinResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	38, // 49: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
-	33, // 50: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
-	0,  // 51: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	32, // 52: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
-	26, // 53: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
-	0,  // 54: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	0,  // 55: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	34, // 56: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
-	36, // 57: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
-	9,  // 58: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
-	22, // 59: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
-	24, // 60: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
-	26, // 61: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
-	30, // 62: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
-	28, // 63: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
-	12, // 64: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
-	55, // 65: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
-	21, // 66: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
-	21, // 67: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
-	56, // 68: rootdiff.peer.v2.Placement.ExchangeFence:input_type -> rootdiff.peer.v2.FenceExchange
-	18, // 69: rootdiff.peer.v2.Placement.InspectNode:input_type -> rootdiff.peer.v2.InspectNodeRequest
-	20, // 70: rootdiff.peer.v2.Placement.RecordRecovery:input_type -> rootdiff.peer.v2.RecoveryOrder
-	20, // 71: rootdiff.peer.v2.Placement.ForceGroups:input_type -> rootdiff.peer.v2.RecoveryOrder
-	23, // 72: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
-	25, // 73: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
-	27, // 74: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
-	31, // 75: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
-	29, // 76: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
-	13, // 77: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
-	57, // 78: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
-	33, // 79: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
-	58, // 80: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	56, // 81: rootdiff.peer.v2.Placement.ExchangeFence:output_type -> rootdiff.peer.v2.FenceExchange
-	19, // 82: rootdiff.peer.v2.Placement.InspectNode:output_type -> rootdiff.peer.v2.NodeInspection
-	59, // 83: rootdiff.peer.v2.Placement.RecordRecovery:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
-	59, // 84: rootdiff.peer.v2.Placement.ForceGroups:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
-	72, // [72:85] is the sub-list for method output_type
-	59, // [59:72] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	38, // 6: rootdiff.peer.v2.ClusterState.expiry_rules:type_name -> rootdiff.v1.ExpiryRule
+	39, // 7: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
+	40, // 8: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	2,  // 9: rootdiff.peer.v2.NodeRecord.initial_shards:type_name -> rootdiff.peer.v2.PlacementRecord
+	41, // 10: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	42, // 11: rootdiff.peer.v2.PlacementRecord.gaps:type_name -> rootdiff.peer.v2.GenerationGap
+	4,  // 12: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
+	43, // 13: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
+	6,  // 14: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
+	7,  // 15: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
+	44, // 16: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
+	45, // 17: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	9,  // 18: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
+	8,  // 19: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
+	11, // 20: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
+	35, // 21: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	46, // 22: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	14, // 23: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
+	47, // 24: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	48, // 25: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 26: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 27: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	45, // 28: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	10, // 29: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
+	49, // 30: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
+	50, // 31: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	51, // 32: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
+	0,  // 33: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
+	8,  // 34: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	50, // 35: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	52, // 36: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
+	0,  // 37: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
+	53, // 38: rootdiff.peer.v2.MembershipFile.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	21, // 39: rootdiff.peer.v2.InspectNodeRequest.target:type_name -> rootdiff.peer.v2.NodeTarget
+	53, // 40: rootdiff.peer.v2.NodeInspection.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	0,  // 41: rootdiff.peer.v2.NodeInspection.state:type_name -> rootdiff.peer.v2.ClusterState
+	54, // 42: rootdiff.peer.v2.NodeInspection.replicas:type_name -> rootdiff.peer.v2.ReplicaInspection
+	21, // 43: rootdiff.peer.v2.RecoveryOrder.target:type_name -> rootdiff.peer.v2.NodeTarget
+	55, // 44: rootdiff.peer.v2.RecoveryOrder.groups:type_name -> rootdiff.peer.v2.ForcedGroup
+	0,  // 45: rootdiff.peer.v2.RecoveryOrder.state:type_name -> rootdiff.peer.v2.ClusterState
+	53, // 46: rootdiff.peer.v2.IdentifyResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	39, // 47: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 48: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
+	53, // 49: rootdiff.peer.v2.JoinResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	39, // 50: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
+	33, // 51: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
+	0,  // 52: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	32, // 53: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
+	26, // 54: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
+	0,  // 55: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	0,  // 56: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	34, // 57: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
+	36, // 58: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	56, // 59: rootdiff.peer.v2.NodeReport.expiry_statuses:type_name -> rootdiff.v1.ExpiryStatus
+	9,  // 60: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
+	22, // 61: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
+	24, // 62: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
+	26, // 63: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
+	30, // 64: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
+	28, // 65: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
+	12, // 66: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
+	57, // 67: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
+	21, // 68: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
+	21, // 69: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
+	58, // 70: rootdiff.peer.v2.Placement.ExchangeFence:input_type -> rootdiff.peer.v2.FenceExchange
+	18, // 71: rootdiff.peer.v2.Placement.InspectNode:input_type -> rootdiff.peer.v2.InspectNodeRequest
+	20, // 72: rootdiff.peer.v2.Placement.RecordRecovery:input_type -> rootdiff.peer.v2.RecoveryOrder
+	20, // 73: rootdiff.peer.v2.Placement.ForceGroups:input_type -> rootdiff.peer.v2.RecoveryOrder
+	23, // 74: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
+	25, // 75: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
+	27, // 76: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
+	31, // 77: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
+	29, // 78: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
+	13, // 79: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
+	59, // 80: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
+	33, // 81: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
+	60, // 82: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	58, // 83: rootdiff.peer.v2.Placement.ExchangeFence:output_type -> rootdiff.peer.v2.FenceExchange
+	19, // 84: rootdiff.peer.v2.Placement.InspectNode:output_type -> rootdiff.peer.v2.NodeInspection
+	61, // 85: rootdiff.peer.v2.Placement.RecordRecovery:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	61, // 86: rootdiff.peer.v2.Placement.ForceGroups:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	74, // [74:87] is the sub-list for method output_type
+	61, // [61:74] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
