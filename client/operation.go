@@ -166,14 +166,29 @@ func (c *Client) GetOperationStatus(ctx context.Context, id OperationID) (Operat
 // WriteRecords stores records, which must all belong to shard, in order and in as few steps as possible. Keys may repeat.
 // ifAbsent skips a record whose key exists. A record that equals its key's value is no change, so an undo leaves that key alone.
 // It needs only the write right. With an error, the result describes the steps before the failed one.
-func (r *OperationRun) WriteRecords(ctx context.Context, shard uint32, records []Record, ifAbsent bool) (total StepResult, _ error) {
-	kind := wire.ChangeUpdate
+func (r *OperationRun) WriteRecords(ctx context.Context, shard uint32, records []Record, ifAbsent bool) (StepResult, error) {
+	kind := ChangeUpdate
 	if ifAbsent {
-		kind = wire.ChangeAdd
+		kind = ChangeAdd
 	}
+	changes := make([]Change, len(records))
+	for index, record := range records {
+		changes[index] = Change{Kind: kind, Key: record.Key, Value: record.Value}
+	}
+	return r.WriteChanges(ctx, shard, changes)
+}
+
+// WriteChanges is WriteRecords with a kind for each record: ChangeAdd skips a key that exists, ChangeUpdate stores the value
+// whether or not it does, and ChangeDelete, which has no value, deletes it. Only Kind, Key and Value are used.
+func (r *OperationRun) WriteChanges(ctx context.Context, shard uint32, records []Change) (total StepResult, _ error) {
 	for index := range records {
-		if err := wire.ValidateRecord(records[index].Key, records[index].Value); err != nil {
+		record := &records[index]
+		if err := wire.ValidateRecord(record.Key, record.Value); err != nil {
 			return total, err
+		}
+		if record.Kind < ChangeAdd || record.Kind > ChangeDelete || record.Kind == ChangeDelete && len(record.Value) > 0 {
+			return total, apierror.New(apierror.InvalidArgument, "change %d has kind %d and a value of %d bytes, expected an add, an update or a delete without one",
+				index, record.Kind, len(record.Value))
 		}
 	}
 	for len(records) > 0 {
@@ -185,7 +200,7 @@ func (r *OperationRun) WriteRecords(ctx context.Context, shard uint32, records [
 			if count > 0 && byteCount > wire.MaxStepBytes {
 				break
 			}
-			packed = wire.AppendChange(packed, Change{Kind: kind, Key: record.Key, Value: record.Value})
+			packed = wire.AppendChange(packed, Change{Kind: record.Kind, Key: record.Key, Value: record.Value})
 		}
 		result, err := r.sendStep(ctx, rootdiffv1.OperationsClient.WriteStep, StepOptions{Shard: shard}, packed)
 		if err != nil {

@@ -34,10 +34,11 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 		Long: "Write the records of a JSON Lines or CSV file, or of standard input. Later lines win.\n\n" +
 			"JSON Lines has one {\"key\", \"value\"} object per line; CSV has a header with the columns key and value.\n" +
 			"Binary data goes in key_base64 and value_base64. With --key-template, any table is stored as JSON objects.\n" +
+			"The JSON output of diff and follow is applied with its deletes.\n" +
 			"A file is checked completely before the first write;\n" +
 			"a pipe is imported up to its first bad line.",
 		Example: "  rootdiff import parcels.csv --key-template 'parcels/${tracking_number}'\n" +
-			"  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent",
+			"  rootdiff import parcels.jsonl --resume --rate 50000\n  zcat parcels.jsonl.gz | rootdiff import --if-absent\n  rootdiff import changes.jsonl",
 		Args: cobra.MaximumNArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
 			startedAt := time.Now()
@@ -54,6 +55,9 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 			case options.IfAbsent:
 				fmt.Fprintf(command.stdout, "imported %d records and skipped %d existing keys in %s\n",
 					result.RecordCount-result.SkippedCount, result.SkippedCount, formatElapsed(startedAt))
+			case result.DeleteCount > 0:
+				fmt.Fprintf(command.stdout, "imported %d records and %d deletes in %s; %d replaced an existing value\n",
+					result.RecordCount-result.DeleteCount, result.DeleteCount, formatElapsed(startedAt), result.ReplacedCount)
 			default:
 				fmt.Fprintf(command.stdout, "imported %d records in %s; %d replaced an existing value\n",
 					result.RecordCount, formatElapsed(startedAt), result.ReplacedCount)
@@ -115,7 +119,7 @@ func checkImportInput(ctx context.Context, command *dataCommand, input io.Reader
 		}
 	}
 	checksum, shardSet := xxhash.New(), map[uint32]bool{}
-	err = recordfile.Read(ctx, io.TeeReader(input, checksum), options.Options, func(entries []recordfile.Entry) error {
+	err = transfer.ReadWrites(ctx, io.TeeReader(input, checksum), &options.ImportOptions, func(entries []recordfile.Entry) error {
 		for index := range entries {
 			checked.lastLine = entries[index].Line
 			if len(shardSet) < int(shardCount) {

@@ -317,7 +317,7 @@ type OperationRequest struct {
 	MayBeApplied bool `protobuf:"varint,7,opt,name=may_be_applied,json=mayBeApplied,proto3" json:"may_be_applied,omitempty"`
 	// A root that must be within the retention period. DeletePrefixStep requires it.
 	Start *Root `protobuf:"bytes,8,opt,name=start,proto3" json:"start,omitempty"`
-	// WriteStep: packed changes of the kind add, which skips an existing key, or update.
+	// WriteStep: packed changes of the kind add, which skips an existing key, update or delete.
 	Records []byte `protobuf:"bytes,9,opt,name=records,proto3" json:"records,omitempty"`
 	// DeletePrefixStep and RevertStep select up to max_keys keys after after_key. 0 means the node's limit.
 	Prefixes [][]byte `protobuf:"bytes,10,rep,name=prefixes,proto3" json:"prefixes,omitempty"`

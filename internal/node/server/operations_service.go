@@ -130,8 +130,8 @@ func (c *operationCall) parseRecords() error {
 		if err != nil {
 			return err
 		}
-		if change.Kind == wire.ChangeDelete || change.Depth > 0 || len(change.OldValue) > 0 {
-			return apierror.New(apierror.InvalidArgument, "key %q: expected an add or an update, without a depth or an old value", change.Key)
+		if change.Kind == wire.ChangeDelete && len(change.Value) > 0 || change.Depth > 0 || change.IsExpired || len(change.OldValue) > 0 {
+			return apierror.New(apierror.InvalidArgument, "key %q: expected a change without a depth or an old value, and a delete without a value", change.Key)
 		}
 		if actualShard := keyspace.LocateKey(change.Key, c.shardCount); actualShard != c.message.Shard {
 			return apierror.New(apierror.InvalidArgument, "key %q belongs to shard %d, not %d", change.Key, actualShard, c.message.Shard)

@@ -72,7 +72,7 @@ func (r *Replica) stageStep(command *operation.Command) (result operation.Result
 			result.SkippedCount++
 		case r.store.Stage(write, 0):
 			result.ChangedCount++
-			if exists {
+			if exists && kinds[index] != wire.ChangeDelete {
 				result.ReplacedCount++
 			}
 		}

@@ -79,7 +79,7 @@ func New(shardCount uint32, shards []uint32) *Copy {
 
 // Load applies an export, or the JSON output of diff or follow. Higher versions win, and then later lines.
 func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Options) error {
-	options.AllowChanges = true
+	options.IgnoreUnknownFields = true
 	c.batch++
 	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
 		for _, entry := range entries {

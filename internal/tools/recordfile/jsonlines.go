@@ -9,7 +9,9 @@ import (
 	"io"
 	"strings"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // importedRecord also accepts a JSON value that is not a string, which stands for its own text.
@@ -35,42 +37,82 @@ func (r *importedRecord) decodeValue() ([]byte, error) {
 // changeLine is a line of the output of diff or follow, or a record.
 type changeLine struct {
 	importedRecord
+	changeFields
+}
+
+// changeFields is what a record lacks. The fields of type unusedField are only accepted.
+type changeFields struct {
 	Kind           string  `json:"kind"`
 	Shard          *uint32 `json:"shard"`
 	Cursor         string  `json:"cursor"`
 	PreviousCursor string  `json:"previous_cursor"`
 	Version        uint64  `json:"version"`
 	SnapshotBegin  bool    `json:"snapshot_begin"`
+
+	OldValue       unusedField `json:"old_value"`
+	OldValueBase64 unusedField `json:"old_value_base64"`
+	Depth          unusedField `json:"depth"`
+	Expired        unusedField `json:"expired"`
+	SnapshotEnd    unusedField `json:"snapshot_end"`
+	CaughtUp       unusedField `json:"caught_up"`
+	Done           unusedField `json:"done"`
+	Epoch          unusedField `json:"epoch"`
+	Generation     unusedField `json:"generation"`
+	Root           unusedField `json:"root"`
 }
+
+type unusedField struct{}
+
+func (*unusedField) UnmarshalJSON([]byte) error { return nil }
 
 // lineDecoder decodes any line. One json.Decoder serves them all, so it is unusable after an error.
 type lineDecoder struct {
-	source  bytes.Reader
-	decoder *json.Decoder
-	decoded changeLine
-	// target points to decoded, or to the part of it that is allowed.
-	target any
+	source   bytes.Reader
+	decoder  *json.Decoder
+	decoded  changeLine
+	isStrict bool
 }
 
-func newLineDecoder(allowChanges bool) *lineDecoder {
-	d := &lineDecoder{}
-	d.decoder, d.target = json.NewDecoder(&d.source), &d.decoded
-	if !allowChanges {
-		d.target = &d.decoded.importedRecord
+func newLineDecoder(ignoreUnknownFields bool) *lineDecoder {
+	d := &lineDecoder{isStrict: !ignoreUnknownFields}
+	if d.decoder = json.NewDecoder(&d.source); d.isStrict {
 		d.decoder.DisallowUnknownFields()
 	}
 	return d
 }
 
-func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
+func (d *lineDecoder) decodeObject(text []byte, target any) error {
 	d.source.Reset(text)
-	d.decoded = changeLine{}
 	end := d.decoder.InputOffset() + int64(len(text))
-	if err := d.decoder.Decode(d.target); err != nil {
-		return explainJSONError(text, err)
+	if err := d.decoder.Decode(target); err != nil {
+		return err
 	}
 	if d.decoder.InputOffset() != end {
-		return explainJSONError(text, errors.New("text follows the object; expected one object per line"))
+		return errors.New("text follows the object; expected one object per line")
+	}
+	return nil
+}
+
+// isChange reports whether text is a change or a cursor line. An object that only shares some of their fields is a bad record.
+func isChange(text []byte) bool {
+	if !bytes.Contains(text, []byte(`"kind"`)) && !bytes.Contains(text, []byte(`"cursor"`)) {
+		return false
+	}
+	var fields struct{ Kind, Cursor any }
+	_ = json.Unmarshal(text, &fields) // decodeObject reports what is wrong.
+	cursor, _ := fields.Cursor.(string)
+	_, cursorError := client.ParseCursor(client.Cursor(cursor))
+	return fields.Kind == "add" || fields.Kind == "update" || fields.Kind == "delete" || cursorError == nil || wire.IsReceipt(cursor)
+}
+
+func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
+	d.decoded = changeLine{}
+	var target any = &d.decoded
+	if d.isStrict && !isChange(text) {
+		target = &d.decoded.importedRecord
+	}
+	if err := d.decodeObject(text, target); err != nil {
+		return explainJSONError(text, err)
 	}
 	if err := jsonform.CheckUniqueFields(text); err != nil {
 		return err
@@ -84,7 +126,7 @@ func newObjectDecoder(options *Options) func(text []byte, entry *Entry) error {
 	if options.template != nil {
 		return options.template.decodeObject
 	}
-	return newLineDecoder(options.AllowChanges).decodeLine
+	return newLineDecoder(options.IgnoreUnknownFields).decodeLine
 }
 
 type jsonLinesSyntax struct{ options *Options }
@@ -131,8 +173,13 @@ func (c *changeLine) fillEntry(entry *Entry) (err error) {
 	}
 	switch c.Kind {
 	case "delete":
-		entry.Kind = Delete
+		if entry.Kind = Delete; len(c.AnyValue) > 0 || c.ValueBase64 != nil {
+			return errors.New("the delete has a value, expected none")
+		}
 	case "", "add", "update":
+		if c.Kind != "" && len(c.AnyValue) == 0 && c.ValueBase64 == nil {
+			return fmt.Errorf(`the %s has no "value" or "value_base64", as in the output of --keys-only`, c.Kind)
+		}
 		entry.Value, err = c.decodeValue()
 		if err != nil {
 			return err

@@ -18,7 +18,16 @@ type plainParser struct {
 
 func (p *plainParser) parseLine(text []byte) (key, value []byte, ok bool) {
 	p.rest = text
-	if !p.skipTokens("{", `"key"`, ":", `"`) {
+	if !p.skipTokens("{") {
+		return nil, nil, false
+	}
+	for _, kind := range [...]string{`"kind":"add",`, `"kind":"update",`} { // as diff prints it
+		if rest, found := bytes.CutPrefix(p.rest, []byte(kind)); found {
+			p.rest = rest
+			break
+		}
+	}
+	if !p.skipTokens(`"key"`, ":", `"`) {
 		return nil, nil, false
 	}
 	key, ok = p.readString()

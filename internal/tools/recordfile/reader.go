@@ -55,8 +55,8 @@ type Options struct {
 	Format Format
 	Spaces Spaces
 	Quotes Quotes
-	// AllowChanges also accepts the JSON output of diff and follow.
-	AllowChanges bool
+	// IgnoreUnknownFields accepts JSON lines with fields that neither a record nor the output of diff and follow has.
+	IgnoreUnknownFields bool
 	// Encoding is the WHATWG name of the encoding of a file without a byte-order mark. Empty means UTF-8.
 	Encoding string
 	// KeyTemplate, unless empty, makes each row or object a JSON value. Each ${COLUMN} in it is replaced to give the key.
@@ -75,7 +75,7 @@ type Options struct {
 // Kind says what an Entry stands for.
 type Kind uint8
 
-// The kinds. All but Put need Options.AllowChanges.
+// The kinds. All but Put come from the JSON output of diff and follow.
 const (
 	Put Kind = iota
 	Delete

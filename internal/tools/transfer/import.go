@@ -46,15 +46,17 @@ type ImportResult struct {
 	SkippedCount int64 `json:"skipped_count"`
 	// ReplacedCount is how many of them overwrote a different value, which may be that of an earlier line.
 	ReplacedCount int64 `json:"replaced_count"`
+	// DeleteCount is how many of them are deletes, whether or not their keys existed.
+	DeleteCount int64 `json:"delete_count,omitempty"`
 	// NextLine is the StartLine with which to resume.
 	NextLine int64 `json:"next_line"`
 }
 
 // writeGroup tracks consecutive records.
 type writeGroup struct {
-	recordCount, lastLine int64
-	byteCount             int
-	startedAt             time.Time
+	recordCount, deleteCount, lastLine int64
+	byteCount                          int
+	startedAt                          time.Time
 
 	pending                     sync.WaitGroup
 	skippedCount, replacedCount atomic.Int64
@@ -75,7 +77,7 @@ type importer struct {
 	mutex sync.Mutex // Guards the fields below.
 	// group is not issued yet. recordsByShard holds its records, in file order.
 	group          *writeGroup
-	recordsByShard [][]client.Record
+	recordsByShard [][]client.Change
 	// lastWritesByShard has a channel that is closed when the shard's issued records are written or have failed, or nil.
 	lastWritesByShard []chan struct{}
 }
@@ -101,6 +103,7 @@ func Import(ctx context.Context, store *client.Client, run *client.OperationRun,
 				continue
 			}
 			result.RecordCount += group.recordCount
+			result.DeleteCount += group.deleteCount
 			result.SkippedCount += group.skippedCount.Load()
 			result.ReplacedCount += group.replacedCount.Load()
 			result.NextLine = group.lastLine + 1
@@ -114,13 +117,13 @@ func Import(ctx context.Context, store *client.Client, run *client.OperationRun,
 
 	writer := importer{run: run, ifAbsent: options.IfAbsent, limiter: newLimiter(options.RecordsPerSecond), fail: cancel, issued: issued,
 		groupRecordLimit: int64(min(maxGroupRecords, cmp.Or(options.RecordsPerSecond, maxGroupRecords))),
-		recordsByShard:   make([][]client.Record, shardCount), lastWritesByShard: make([]chan struct{}, shardCount)}
+		recordsByShard:   make([][]client.Change, shardCount), lastWritesByShard: make([]chan struct{}, shardCount)}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(issued)
 		writer.issueAgedGroups(ctx, readDone)
 	}()
-	err = recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
+	err = ReadWrites(ctx, input, &options, func(entries []recordfile.Entry) error {
 		writer.mutex.Lock()
 		defer writer.mutex.Unlock()
 		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
@@ -158,7 +161,13 @@ func (i *importer) addEntry(ctx context.Context, entry *recordfile.Entry) {
 		i.group = &writeGroup{startedAt: time.Now()}
 	}
 	group, shard := i.group, keyspace.LocateKey(entry.Key, uint32(len(i.recordsByShard)))
-	i.recordsByShard[shard] = append(i.recordsByShard[shard], client.Record{Key: entry.Key, Value: entry.Value})
+	change := client.Change{Kind: client.ChangeUpdate, Key: entry.Key, Value: entry.Value}
+	if entry.Kind == recordfile.Delete {
+		change.Kind, group.deleteCount = client.ChangeDelete, group.deleteCount+1
+	} else if i.ifAbsent {
+		change.Kind = client.ChangeAdd
+	}
+	i.recordsByShard[shard] = append(i.recordsByShard[shard], change)
 	group.recordCount, group.lastLine, group.byteCount = group.recordCount+1, entry.Line, group.byteCount+len(entry.Key)+len(entry.Value)
 	if group.byteCount >= maxGroupBytes || group.recordCount >= i.groupRecordLimit {
 		i.issueGroup(ctx)
@@ -189,12 +198,12 @@ func (i *importer) issueGroup(ctx context.Context) {
 	i.issued <- group
 }
 
-func (i *importer) writeRecords(ctx context.Context, group *writeGroup, shard uint32, records []client.Record) error {
+func (i *importer) writeRecords(ctx context.Context, group *writeGroup, shard uint32, records []client.Change) error {
 	for chunk := range slices.Chunk(records, i.limiter.Burst()) {
 		if err := i.limiter.WaitN(ctx, len(chunk)); err != nil {
 			return err
 		}
-		result, err := i.run.WriteRecords(ctx, shard, chunk, i.ifAbsent)
+		result, err := i.run.WriteChanges(ctx, shard, chunk)
 		if mayHaveChanged(result, err) {
 			i.mayHaveWritten.Store(true)
 		}
