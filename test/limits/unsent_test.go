@@ -3,7 +3,6 @@ package limits_test
 import (
 	"bytes"
 	"encoding/hex"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // requestValues asks for count copies of the value of key on a new connection of the Go client's protocol.
@@ -51,7 +49,6 @@ func TestSlowGoClientsShareAQuarterOfTheBudgetForValues(t *testing.T) {
 	require.Zero(t, f.readNumber("/metrics", disconnectMetric))
 }
 
-// Each stream may have one response, whatever the budget holds, until the stalled ones are evicted.
 func TestUnreadResponsesNeverExceedTheBudget(t *testing.T) {
 	f := newFixture(t, 1)
 	key, peakBytes := f.putLargeValues(1)[0], 0
@@ -59,9 +56,12 @@ func TestUnreadResponsesNeverExceedTheBudget(t *testing.T) {
 		f.requestValues(key, 1)
 		peakBytes = max(peakBytes, f.readNumber("/metrics", budgetMetric))
 	}
-	var violation error
-	if peakBytes > budgetBytes {
-		violation = fmt.Errorf("the node held %d bytes for clients, limit is %d", peakBytes, budgetBytes)
-	}
-	knownbug.ExpectRace(t, "K16", violation)
+	f.waitForMetric(disconnectMetric, func(evictionCount int) bool {
+		peakBytes = max(peakBytes, f.readNumber("/metrics", budgetMetric))
+		return evictionCount >= budgetBytes/wire.MaxValueBytes
+	})
+	require.LessOrEqual(t, peakBytes, budgetBytes)
+	record, err := f.client.Get(f.ctx, []byte(key))
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(makeLargeValue(key), record.Value))
 }

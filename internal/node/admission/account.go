@@ -53,7 +53,7 @@ func (a *Account) Close() {
 	a.cancelRequest()
 	a.addReservedBytes(-a.reservedBytes)
 	a.budget.residentBytes -= int64(a.residentBytes)
-	a.budget.rangeRequestBytes -= int64(a.rangeRequestBytes)
+	a.budget.rangeRequests.addBytes(-int64(a.rangeRequestBytes))
 	a.residentBytes, a.rangeRequestBytes, a.isClosed = 0, 0, true
 }
 
@@ -184,9 +184,15 @@ func (a *Account) ReserveResident(byteCount int) error {
 	return nil
 }
 
-// AdmitRangeRequest counts the decoded size of a large range request until ReleaseRangeRequest or Close. It fails with
-// overloaded if several such requests would exceed half of the budget, or 5/8 with the resident bytes. They stay in memory while they wait for the reservations of their reads,
+// rangeRequestTimeout is how long a range request waits for earlier ones.
+const rangeRequestTimeout = 5 * time.Second
+
+// AdmitRangeRequest counts the decoded size of a large range request until ReleaseRangeRequest or Close. Such requests may
+// take half of the budget, or 5/8 with the resident bytes: they stay in memory while they wait for the reservations of their reads,
 // and must leave room for those. It reserves nothing, because the reservation of a read includes its ranges.
+//
+// A further request waits in its encoded form, which the account must hold. It fails with overloaded after
+// rangeRequestTimeout, or at once if the waiting ones would hold a quarter of the budget. It must not overlap with Close.
 func (a *Account) AdmitRangeRequest(byteCount int) error {
 	b := a.budget
 	b.mutex.Lock()
@@ -194,11 +200,18 @@ func (a *Account) AdmitRangeRequest(byteCount int) error {
 	if a.isClosed || byteCount <= maxUntrackedMessageBytes {
 		return nil
 	}
-	if limitBytes := min(b.config.LimitBytes/2, b.config.LimitBytes/8*5-b.residentBytes); b.rangeRequestBytes > 0 && b.rangeRequestBytes+int64(byteCount) > limitBytes {
-		b.stats.RefusalCount++
-		return apierror.New(apierror.Overloaded, "the ranges need %d bytes, and this node's range requests hold %d; limit is %d", byteCount, b.rangeRequestBytes, limitBytes)
+	isAdmitted := b.rangeRequests.tryAddBytes(int64(byteCount))
+	if encodedBytes := int64(a.reservedBytes); !isAdmitted && b.undecodedBytes+encodedBytes <= b.config.LimitBytes/4 {
+		b.undecodedBytes += encodedBytes
+		isAdmitted = b.waitForShare(a.ctx, &b.rangeRequests, int64(byteCount), rangeRequestTimeout)
+		b.undecodedBytes -= encodedBytes
 	}
-	a.rangeRequestBytes, b.rangeRequestBytes = a.rangeRequestBytes+byteCount, b.rangeRequestBytes+int64(byteCount)
+	if !isAdmitted {
+		b.stats.RefusalCount++
+		return apierror.New(apierror.Overloaded, "the ranges need %d bytes, and this node's range requests hold %d; limit is %d",
+			byteCount, b.rangeRequests.usedBytes, b.rangeRequests.getLimitBytes())
+	}
+	a.rangeRequestBytes += byteCount
 	return nil
 }
 
@@ -255,6 +268,6 @@ func (a *Account) GrowPage(byteCount int) bool {
 func (a *Account) ReleaseRangeRequest() {
 	a.budget.mutex.Lock()
 	defer a.budget.mutex.Unlock()
-	a.budget.rangeRequestBytes -= int64(a.rangeRequestBytes)
+	a.budget.rangeRequests.addBytes(-int64(a.rangeRequestBytes))
 	a.rangeRequestBytes = 0
 }

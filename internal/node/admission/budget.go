@@ -72,12 +72,14 @@ type Budget struct {
 	estimatedBytes int64
 	// residentBytes is the part of stats.UsedBytes that ReserveResident has reserved.
 	residentBytes int64
-	// rangeRequestBytes is what AdmitRangeRequest has counted. It is not part of stats.UsedBytes.
-	rangeRequestBytes int64
+	// rangeRequests is what AdmitRangeRequest has counted. It is not part of stats.UsedBytes.
+	rangeRequests share
+	// undecodedBytes is the part of stats.UsedBytes that the waiters of rangeRequests hold.
+	undecodedBytes int64
 	// guaranteedBytes is the part of stats.UsedBytes that ReserveRequest has granted without a check for room.
 	guaranteedBytes int64
-	// unsentValueBytes is the sum of all ValueWindows.
-	unsentValueBytes int64
+	// unsentValues is the sum of all ValueWindows.
+	unsentValues share
 	// incompleteBytes is the size of the messages that a streamUpload has begun and not ended.
 	incompleteBytes int64
 	waiters         waiterHeap
@@ -90,10 +92,13 @@ type Budget struct {
 
 // NewBudget returns an unused Budget.
 func NewBudget(config BudgetConfig) *Budget {
-	return &Budget{
+	b := &Budget{
 		config: config, warning: rate.Sometimes{Interval: time.Minute},
 		stats: BudgetStats{LimitBytes: config.LimitBytes}, transferring: map[*Account]struct{}{},
 	}
+	b.rangeRequests.getLimitBytes = func() int64 { return min(config.LimitBytes/2, config.LimitBytes/8*5-b.residentBytes) }
+	b.unsentValues.getLimitBytes = func() int64 { return (config.LimitBytes - b.residentBytes) / 4 * 3 }
+	return b
 }
 
 // Stats returns the current gauges and counters.

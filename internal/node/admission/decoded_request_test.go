@@ -30,7 +30,7 @@ func (r usageReporter) Batch(context.Context, *rootdiffv1.BatchRequest) (*rootdi
 
 func (r usageReporter) ReadRanges(request *rootdiffv1.ReadRangesRequest, stream grpc.ServerStreamingServer[rootdiffv1.ReadRangesResponse]) error {
 	r.budget.mutex.Lock()
-	r.usedBytes <- r.budget.rangeRequestBytes
+	r.usedBytes <- r.budget.rangeRequests.usedBytes
 	r.budget.mutex.Unlock()
 	if usedBytes := r.budget.Stats().UsedBytes; usedBytes < int64(proto.Size(request)) {
 		return fmt.Errorf("usedBytes is %d, expected at least the request's %d", usedBytes, proto.Size(request))
@@ -73,7 +73,10 @@ func TestRequestIsReservedAtItsDecodedSize(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, <-reporter.usedBytes, int64(elementCount*unsafe.Sizeof(rootdiffv1.KeyRange{})))
 
-		// The handler has left the limit of range requests used up.
+		// The handler has left the limit of range requests used up, and no further one may wait.
+		reporter.budget.mutex.Lock()
+		reporter.budget.undecodedBytes = reporter.budget.GetLimitBytes() / 4
+		reporter.budget.mutex.Unlock()
 		stream, err = store.ReadRanges(t.Context(), request)
 		require.NoError(t, err)
 		_, err = stream.Recv()

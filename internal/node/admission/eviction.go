@@ -10,8 +10,8 @@ import (
 )
 
 // An account is stalled if it has a transfer pending and has completed none for stallThreshold. While the
-// budget cannot meet its demand, those that stalled first are evicted, until the rest hold between a half and two
-// thirds of the bytes that are not resident. So a slow client is left alone while memory is plentiful, and a prompt one never waits for long.
+// budget cannot meet its demand, those that stalled first are evicted, until the rest hold between a half and
+// 5/8 of the bytes that are not resident. So a slow client is left alone while memory is plentiful, and a prompt one never waits for long.
 //
 // Eviction closes the connection. Ending only the stream would not do: gRPC keeps the queued messages of a
 // finished stream until the client reads them.
@@ -22,7 +22,9 @@ const (
 	StreamOverheadBytes = 32 << 10
 )
 
-// scheduleCheck requires b.mutex.
+// getMaxStalledBytes requires b.mutex, as does scheduleCheck.
+func (b *Budget) getMaxStalledBytes() int64 { return (b.config.LimitBytes - b.residentBytes) / 8 * 5 }
+
 func (b *Budget) scheduleCheck() {
 	if b.isCheckScheduled || len(b.transferring) == 0 && b.stats.StalledBytes == 0 {
 		return
@@ -56,6 +58,7 @@ type stall struct {
 	startedAt time.Time
 	// heldBytes includes estimatedBytes.
 	heldBytes, estimatedBytes int64
+	accounts                  []*Account
 }
 
 // findStalls also stops counting the transfers of closed connections.
@@ -82,7 +85,9 @@ func (b *Budget) findStalls() map[evictionUnit]stall {
 		if stalled.interrupt == nil {
 			unit = evictionUnit{connection: account.getCachedConnection()}
 			if unit.connection == nil || rpc.IsClosed(unit.connection) {
+				b.mutex.Lock()
 				account.markDisconnected()
+				b.mutex.Unlock()
 				continue
 			}
 		}
@@ -94,6 +99,7 @@ func (b *Budget) findStalls() map[evictionUnit]stall {
 		if !found || stalled.progressAt.Before(total.startedAt) {
 			total.startedAt = stalled.progressAt
 		}
+		total.accounts = append(total.accounts, account)
 		total.estimatedBytes += int64(estimatedBytes)
 		total.heldBytes += int64(estimatedBytes + stalled.reservedBytes + stalled.transferBytes)
 		stalls[unit] = total
@@ -108,10 +114,9 @@ func (a *Account) getCachedConnection() net.Conn {
 	return a.connection
 }
 
+// markDisconnected requires Budget.mutex.
 func (a *Account) markDisconnected() {
 	b := a.budget
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	delete(b.transferring, a)
 	b.addUsedBytes(int64(-a.transferBytes))
 	a.transferState = transferState{isDisconnected: true}
@@ -128,14 +133,18 @@ func (b *Budget) selectEvictions(stalls map[evictionUnit]stall) (connections []n
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	demandBytes := b.stats.UsedBytes - b.estimatedBytes + estimatedBytes + b.stats.WaitingBytes
+	isShareExhausted := b.incompleteBytes > b.getMaxStalledBytes() || len(b.unsentValues.waiters) > 0
 	for _, unit := range units {
 		evicted, transientBytes := stalls[unit], b.config.LimitBytes-b.residentBytes
-		isWithinShare := stalledBytes-evicted.heldBytes < transientBytes/2 && stalledBytes <= transientBytes/3*2
-		if demandBytes <= b.getCeilingBytes(Bulk) || isWithinShare {
+		isWithinShare := stalledBytes-evicted.heldBytes < transientBytes/2 && stalledBytes <= b.getMaxStalledBytes()
+		if demandBytes <= b.getCeilingBytes(Bulk) && !isShareExhausted || isWithinShare {
 			break
 		}
 		if unit.upload == nil {
 			connections = append(connections, unit.connection)
+			for _, account := range evicted.accounts {
+				account.markDisconnected()
+			}
 		} else if unit.upload.interrupt != nil {
 			unit.upload.interrupt()
 		}

@@ -163,11 +163,8 @@ func (s singleRequestStream) RecvMsg(request any) error {
 		if _, isRangeRead := request.(*rootdiffv1.ReadRangesRequest); !isRangeRead {
 			return s.account.ReserveResident(byteCount)
 		}
-		if err := s.account.AdmitRangeRequest(byteCount); err != nil {
-			return err
-		}
 		s.account.Charge(encodedBytes)
-		return nil
+		return s.account.AdmitRangeRequest(byteCount)
 	})
 }
 

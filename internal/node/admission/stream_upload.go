@@ -33,7 +33,7 @@ func (b *Budget) NewStreamUploadInterceptor(peerPrefix string) grpc.StreamServer
 type streamUpload struct{ account *Account }
 
 // BeginReceive cannot wait, since gRPC would buffer the message meanwhile. It refuses a Bulk message only if
-// the incomplete ones alone exceed the Bulk ceiling, which bounds a burst until eviction starts. The rest of the
+// the incomplete and undecoded ones alone exceed 5/8 of the budget, which leaves room for the admitted requests. The rest of the
 // budget does not count: the gateway's writes hold reservations that only their messages on such a stream release.
 func (u streamUpload) BeginReceive(byteCount int) error {
 	if byteCount <= maxUntrackedMessageBytes {
@@ -46,7 +46,7 @@ func (u streamUpload) BeginReceive(byteCount int) error {
 func (u streamUpload) ReserveReceive(byteCount, totalBytes int) error {
 	b := u.account.budget
 	b.mutex.Lock()
-	incompleteBytes, limitBytes := b.incompleteBytes, b.getCeilingBytes(Bulk)
+	incompleteBytes, limitBytes := b.incompleteBytes+b.undecodedBytes, b.getMaxStalledBytes()
 	if GetPriority(totalBytes) == Bulk && incompleteBytes > limitBytes {
 		b.stats.RefusalCount++
 		b.mutex.Unlock()

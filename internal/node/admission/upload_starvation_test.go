@@ -4,7 +4,8 @@ import (
 	"net"
 	"testing"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
+	"github.com/stretchr/testify/require"
+
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
@@ -16,6 +17,6 @@ func TestIncompleteMessagesLeaveRoomForAdmittedReads(t *testing.T) {
 		for upload.BeginReceive(messageBytes) == nil {
 			t.Cleanup(func() { upload.EndReceive(messageBytes) })
 		}
-		knownbug.ExpectFailure(t, "app4-6", budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Bulk, 21<<20, 0))
+		require.NoError(t, budget.OpenAccount(t.Context(), nil).Reserve(t.Context(), Bulk, 21<<20, 0))
 	})
 }

@@ -49,7 +49,7 @@ type exchangeHandler struct {
 func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
 	e := &exchangeHandler{
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
-		readSlots: make(chan struct{}, maxUnsentReads), values: node.budget.OpenValueWindow(), ctx: stream.Context(),
+		readSlots: make(chan struct{}, maxUnsentReads), values: node.budget.OpenValueWindow(isNodeStream(stream.Context())), ctx: stream.Context(),
 	}
 	defer e.values.Close()
 	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), e.getQueuedBytes), e.prepareRelease)

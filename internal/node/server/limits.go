@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
@@ -66,13 +67,13 @@ func limitConnections(listener net.Listener, descriptorEighths int, isShared boo
 }
 
 // nodeUserAgent marks a node's connections where no certificate does.
-const nodeUserAgent = "rootdiff-node"
+const nodeUserAgent, userAgentHeader = "rootdiff-node", "user-agent"
 
 // newConnectionHandle identifies the connection of each authenticated call to listener. A health check needs no credential.
 func newConnectionHandle(listener *rpc.LimitedListener) tap.ServerInHandle {
 	return func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		sender, _ := peer.FromContext(ctx)
-		isNode := isNodeCall(sender, call)
+		isNode := isNodeCall(sender, call.FullMethodName, call.Header[userAgentHeader])
 		if !isNode && strings.HasPrefix(call.FullMethodName, auth.HealthMethodPrefix) || listener.IdentifyConnection(sender.Addr, isNode) {
 			return ctx, nil
 		}
@@ -80,14 +81,19 @@ func newConnectionHandle(listener *rpc.LimitedListener) tap.ServerInHandle {
 	}
 }
 
-func isNodeCall(sender *peer.Peer, call *tap.Info) bool {
+// isNodeStream reports whether the stream with context ctx is that of a node's gateway.
+func isNodeStream(ctx context.Context) bool {
+	sender, found := peer.FromContext(ctx)
+	return found && isNodeCall(sender, "", metadata.ValueFromIncomingContext(ctx, userAgentHeader))
+}
+
+func isNodeCall(sender *peer.Peer, method string, agents []string) bool {
 	encrypted, isEncrypted := sender.AuthInfo.(credentials.TLSInfo)
 	if isEncrypted {
 		chains := encrypted.State.VerifiedChains
 		return len(chains) > 0 && certificate.HasRole(chains[0][0], certificate.RoleNode)
 	}
-	agents := call.Header["user-agent"]
-	return strings.HasPrefix(call.FullMethodName, auth.PeerMethodPrefix) || len(agents) > 0 && strings.HasPrefix(agents[0], nodeUserAgent+" ")
+	return strings.HasPrefix(method, auth.PeerMethodPrefix) || len(agents) > 0 && strings.HasPrefix(agents[0], nodeUserAgent+" ")
 }
 
 // getClientBudgetBytes returns the limit of what the node holds for its clients. Most of a large limit belongs to the trees.

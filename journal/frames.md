@@ -1,0 +1,59 @@
+# Frames beside gRPC
+
+## The problem
+
+At 200,000 writes/s on 32 cores, gRPC's writer goroutines took 15% of the nodes' CPU, and its readers, the scheduler and the stream's own
+goroutines about as much again. A message passed from its producer to a sender goroutine, to gRPC's writer, to gRPC's reader, and to a receiver goroutine.
+Each hop is a wake-up on cold caches, since each of 3,000 to 30,000 connections has only a few messages per 100 ms.
+
+## The roofline
+
+`experiments/socket-polling` has two processes and 3,000 loopback connections with a message per 100 ms each, and no protocol. CPU µs per message, two runs, on 4 cores of an AMD EPYC virtual machine:
+
+| Receiver | 300 B: sender; receiver | 20 KB: sender; receiver |
+|---|--:|--:|
+| A goroutine per socket | 10.2, 11.7; 10.3, 12.0 | 15.0, 15.1; 16.5, 17.9 |
+| An epoll loop, while the runtime's poller also has the sockets | 14.3, 14.2; 11.6, 12.0 | 20.6, 21.0; 19.0, 18.5 |
+| The same, once per 2 ms | 12.1, 12.7; 14.2, 14.7 | 17.2, 16.5; 19.6, 18.8 |
+| An epoll loop alone | 11.3, 12.3; 7.3, 7.9 | 17.7, 17.6; 12.1, 11.7 |
+| The same, once per 2 ms | 10.5, 10.4; 7.0, 6.9 | 14.0, 12.6; 12.4, 11.2 |
+| The same, with Reno instead of BBR | 10.5, 10.3; 7.2, 6.8 | 14.0, 12.6; 12.5, 10.8 |
+
+**The kernel takes 10 µs to send a small message and 7 to receive it**, whatever the program does. Its profile is flat: the wake-up is 12% of a send, the acknowledgement 43% of a receive, and the rest cache misses
+along the path of a packet. So a protocol can only remove what lies above that, and beyond it only fewer messages help.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A protocol of its own, told apart by a preface | Not built. It needs a second dialer, backoff, idle timeout, drain, authentication and connection limit, and a second socket per node. `Config.DialOptions` is public and opaque, so a caller's dialer and interceptors would stop working |
+| An HTTP/2 implementation of our own | Not built. It would have to serve every public gRPC library |
+| **Extension frames on gRPC's socket** | Chosen. gRPC opens, authenticates and ends a stream, and only its messages bypass gRPC |
+
+The choice keeps every rule in one place: TLS, tokens, revocation, cluster and version checks, limits, redials and the socket statistics of the failure detectors did not change, and neither did their tests.
+A peer without the protocol, such as a proxy or a plain gRPC client, gets gRPC messages through the same stubs. The price is that gRPC's path, with its calls into gRPC's internals, remains. The public services need it anyway.
+
+Three details were not obvious:
+
+- **The first request.** Waiting for the server's credit would add a round trip to each new stream, and the silence limits allow five in all. So a channel starts with 4 KiB of credit, and at most 8 channels may wait for their authentication.
+  Those bytes are stored unparsed, since a size of 16 MiB in them would otherwise allocate before any credential was seen.
+- **TLS without blocking.** A timeout corrupts `tls.Conn`. It therefore writes to a layer that never blocks, which also joins the records of a batch into one system call.
+- **One read per wake-up is unsafe on the runtime's poller.** Its events are edges, and it does not expose `EPOLLRDHUP`. A reset that arrives together with data would go unnoticed after a short read. The reader reads until `EAGAIN`.
+
+## Gains
+
+`bench peak` at 200,000/s for 10 s on 32 cores, three alternating runs, with profiling. CPU µs per write:
+
+| Change | Nodes | Load |
+|---|--:|--:|
+| gRPC | 77.2, 78.3, 75.3 | 51.5, 47.5, 46.1 |
+| Frames under the unchanged `SendMsg` and `RecvMsg` | 73.7, 71.8, 74.6 | 45.5, 47.6, 46.1 |
+
+One run with frames missed the apply p99, at 1,016 ms. **The wrong guess was that gRPC's writer was the cost.** Of its 24 s, 20 were the system call, which remained.
+In the load, `RecvMsg` lost what the reads had gained: it allocated each doorbell frame, where gRPC had pooled them. `ReceiveEach` does not.
+
+## Polling
+
+An epoll loop gains 3 to 6 µs per received message, but only after the socket has left the runtime's poller. Beside it, the loop is worse than goroutines, because each packet then wakes two threads.
+Go cannot release a socket, so this needs a `net.Conn` of our own, with deadlines and closing, for Linux alone, and every handler of a process would share a few threads.
+It would gain where one process reads thousands of sockets, which is the load generator. A node mostly sends, and a real consumer has a few sockets. It was not built.
