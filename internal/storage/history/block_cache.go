@@ -20,8 +20,7 @@ type blockCache struct {
 }
 
 type blockKey struct {
-	file   *segment.File
-	number uint64
+	fileID, number uint64
 }
 
 type cachedBlock struct {
@@ -53,7 +52,7 @@ func (c *blockCache) GetBlock(file *segment.File, number uint64) (block *segment
 	if !c.isUsed.Load() {
 		c.isUsed.Store(true)
 	}
-	key := blockKey{file, number}
+	key := blockKey{file.GetID(), number}
 	if _, entry := c.findSlot(key); entry != nil {
 		return entry.block, true
 	}
@@ -64,13 +63,13 @@ func (c *blockCache) GetBlock(file *segment.File, number uint64) (block *segment
 
 // HasBlock implements segment.BlockCache.
 func (c *blockCache) HasBlock(file *segment.File, number uint64) bool {
-	_, entry := c.findSlot(blockKey{file, number})
+	_, entry := c.findSlot(blockKey{file.GetID(), number})
 	return entry != nil && entry.block != nil
 }
 
 // SetBlock implements segment.BlockCache.
 func (c *blockCache) SetBlock(file *segment.File, number uint64, block *segment.Block) {
-	key := blockKey{file, number}
+	key := blockKey{file.GetID(), number}
 	if slot, _ := c.findSlot(key); slot != nil {
 		slot.Store(&cachedBlock{key, block})
 	}

@@ -111,7 +111,7 @@ type cacheKey struct {
 	locator              tree.Locator
 	mergedSetCount       int
 	lastCheckpointNumber uint32
-	run                  *runFile
+	runID                uint64
 }
 
 // cacheEntry holds one of a tree node, a section of a segment's index, a merged block and the fences of a run.

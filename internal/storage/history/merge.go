@@ -78,7 +78,7 @@ func (s *Store) runMerge(current *view, task merge) error {
 		next.dropMemtables(next.getMergedNumber())
 		for _, input := range current.runs[task.start:task.end] {
 			s.obsoleteFiles = append(s.obsoleteFiles, input.File)
-			s.environment.cache.Invalidate(cacheKey{storeID: s.id, run: input})
+			s.environment.cache.Invalidate(cacheKey{storeID: s.id, runID: input.GetID()})
 		}
 	})
 	s.environment.mergeCount.Add(1)

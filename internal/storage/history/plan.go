@@ -78,7 +78,7 @@ func (r *reader) preloadFences(from, to locatedRoot) {
 		return found
 	}
 	for index := current.findRunIndex(from.root.Generation); index < len(current.runs); index++ {
-		if run := current.runs[index]; run.StartGeneration < to.root.Generation && !isCached(cacheKey{run: run}) {
+		if run := current.runs[index]; run.StartGeneration < to.root.Generation && !isCached(cacheKey{runID: run.GetID()}) {
 			loads = append(loads, func(r *reader) { _ = r.loadFences(r.getRunReader(index)) })
 		}
 	}

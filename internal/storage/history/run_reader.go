@@ -84,7 +84,7 @@ func (r *reader) loadFences(run *runReader) error {
 	if run.fences != nil {
 		return nil
 	}
-	entry, err := r.readCachedOnce(cacheKey{run: run.file}, func() (cacheEntry, error) {
+	entry, err := r.readCachedOnce(cacheKey{runID: run.file.GetID()}, func() (cacheEntry, error) {
 		fences := &fenceList{make([]byte, run.file.FenceBytes), make([]uint32, run.file.GroupCount)}
 		if err := run.streams[fenceStream].ReadAt(0, fences.encoded); err != nil {
 			return cacheEntry{}, err

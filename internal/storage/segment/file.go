@@ -31,6 +31,7 @@ type FileCache struct {
 	maxOpenFiles  int
 	maxTableBytes int64
 	bytesRead     atomic.Uint64
+	lastFileID    atomic.Uint64
 
 	mutex        sync.Mutex
 	openFiles    list.List // of *File
@@ -52,7 +53,7 @@ func (c *FileCache) GetUsage() (openFileCount int, bytesRead uint64) {
 
 // NewFile returns a File that opens path on demand. Reads return ErrCorrupt unless the file has expectedMetadata.
 func (c *FileCache) NewFile(path string, expectedMetadata []byte) *File {
-	return &File{cache: c, path: path, metadataChecksum: crc32.Checksum(expectedMetadata, castagnoli)}
+	return &File{cache: c, id: c.lastFileID.Add(1), path: path, metadataChecksum: crc32.Checksum(expectedMetadata, castagnoli)}
 }
 
 // insert registers file, whose mutex the caller holds, and evicts other files beyond the limits.
@@ -83,6 +84,7 @@ func (c *FileCache) evict(file *File) {
 // File is a finished file. It is safe for concurrent use.
 type File struct {
 	cache            *FileCache
+	id               uint64
 	path             string
 	metadataChecksum uint32
 	isReferenced     atomic.Bool
@@ -96,6 +98,9 @@ type File struct {
 	// chunkReadCounts has a counter for each prefetchChunkBytes of a file without streams. It outlives evictions.
 	chunkReadCounts []atomic.Int32
 }
+
+// GetID returns a number that no other File of the cache has. Unlike an address, it is the same in each run of a simulation.
+func (f *File) GetID() uint64 { return f.id }
 
 // GetPath returns the path that was passed to NewFile.
 func (f *File) GetPath() string { return f.path }
