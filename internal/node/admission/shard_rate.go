@@ -16,14 +16,15 @@ const (
 	// The samples end on multiples of these intervals by the wall clock, so all nodes begin and end a trial together.
 	rateSampleInterval  = time.Second
 	trialSampleInterval = 200 * time.Millisecond
-	trialRetryInterval  = 20 * time.Second
+	// Each rejection in a row doubles the time until the next trial, up to maxRetryInterval.
+	maxRetryInterval = 32 * rateSampleInterval
 )
 
 // rateState is the life cycle of batching by rate. Clients that wait for each write before the next only slow down
 // under a window, and fill it no better. So it starts as a trial, which fails if the rate halves.
 //
 //	quiet ─► measuring ─► inTrial ─► busy ─► quiet
-//	                         └─► rejected ─► quiet
+//	                         └─► rejected ─► measuring or quiet
 type rateState uint8
 
 const (
@@ -44,6 +45,7 @@ type RateSampler struct {
 	sampledAt   time.Time
 	// unbatchedRate is the rate before the trial.
 	unbatchedRate float64
+	retryInterval time.Duration
 }
 
 // AddSample takes, and keeps, the count of applied writes of each local replica. It returns the time until the next sample.
@@ -53,14 +55,16 @@ func (s *RateSampler) AddSample(now time.Time, writeCounts map[uint32]uint64) ti
 	interval, busyRate := rateSampleInterval, 0.0
 	switch s.state {
 	case quiet:
+		s.retryInterval = 0
 	case measuring:
 		interval = trialSampleInterval
 	case inTrial:
 		interval, busyRate, s.unbatchedRate = trialSampleInterval, rate, rate
 	case busy:
-		busyRate = rate
+		busyRate, s.retryInterval = rate, 0
 	case rejected:
-		interval = trialRetryInterval
+		s.retryInterval = min(max(2*s.retryInterval, rateSampleInterval), maxRetryInterval)
+		interval = s.retryInterval
 	}
 	s.Controller.busyShardRate.Store(int64(busyRate))
 	// The offset keeps a sample from being too short to count.
@@ -69,7 +73,7 @@ func (s *RateSampler) AddSample(now time.Time, writeCounts map[uint32]uint64) ti
 
 func (s *RateSampler) getNextState(rate float64) rateState {
 	switch {
-	case s.state == quiet && rate >= minBusyShardRate:
+	case (s.state == quiet || s.state == rejected) && rate >= minBusyShardRate:
 		return measuring
 	case s.state == measuring && rate >= minBusyShardRate:
 		return inTrial

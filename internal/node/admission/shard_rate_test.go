@@ -52,7 +52,7 @@ func TestClientsThatAwaitEachWriteGetNoWindow(t *testing.T) {
 		shares := runSampler(16, func(_ uint32, window time.Duration) float64 {
 			return clientsPerShard / (time.Millisecond + window).Seconds()
 		})
-		require.Greater(t, shares[0], 0.98, "%v clients per shard: %v", clientsPerShard, shares)
+		require.Greater(t, shares[0], 0.97, "%v clients per shard: %v", clientsPerShard, shares)
 	}
 }
 
