@@ -195,6 +195,24 @@ func verifyReturnWithoutSpace(t *testing.T, config localcluster.Config, prefixCo
 	c.WaitUntilHealthy()
 }
 
+// terminateReplica stops a node of a cluster with one shard, and returns the index of a log entry that it lacks.
+func terminateReplica(t *testing.T, c *scenarios.Cluster, index int) (missedIndex uint64) {
+	require.NoError(t, c.Terminate(index))
+	c.PutKeys("clock/", 1, 8)
+	return c.ListRoots()[0].Position.Generation
+}
+
+// waitForTruncatedEntry returns once the entry at entryIndex of a cluster's only shard has left the leader's log.
+func waitForTruncatedEntry(t *testing.T, c *scenarios.Cluster, leader int, entryIndex uint64) {
+	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
+		c.PutKeys("clock/", 1, 8)
+		if count := c.ReadMetric(leader, "rootdiff_log_truncated_entries_total"); count < float64(entryIndex) {
+			return fmt.Errorf("the leader has truncated %.0f entries, expected %d", count, entryIndex)
+		}
+		return nil
+	})
+}
+
 func waitForLogTruncation(t *testing.T, c *scenarios.Cluster, leader, maxLogBytes int) {
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
 		c.PutKeys("clock/", 1, 8)
@@ -221,9 +239,9 @@ func TestScenarioReturningReplicaFinishesAReplayThatIsSmallerThanTheState(t *tes
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
 	returning := followers[0]
-	require.NoError(t, c.Terminate(returning))
+	firstMissedIndex := terminateReplica(t, c, returning)
 	insertBytes("new/", missedBytes)
-	waitForLogTruncation(t, c, leader, 3*roundBytes)
+	waitForTruncatedEntry(t, c, leader, firstMissedIndex)
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
 	t.Cleanup(func() { disks[returning].free(t) })
@@ -243,11 +261,11 @@ func TestScenarioRepairWithoutSpaceForTheHistoryLeavesTheReserveFree(t *testing.
 	c.VerifyReplicas()
 	leader, followers := c.FindRoles(0)
 	returning := followers[0]
-	require.NoError(t, c.Terminate(returning))
+	firstMissedIndex := terminateReplica(t, c, returning)
 	for range historyBytes / roundBytes {
 		c.PutKeys("parcel/", keyCount, roundBytes/keyCount)
 	}
-	waitForLogTruncation(t, c, leader, 3*roundBytes)
+	waitForTruncatedEntry(t, c, leader, firstMissedIndex)
 	disks[returning].fill(t, freeBytes)
 	c.StartNodes(returning)
 	c.WaitForMetric(returning, "rootdiff_snapshots_received_total", 1)

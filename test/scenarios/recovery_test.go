@@ -337,7 +337,10 @@ func TestScenarioEndlessRebuild(t *testing.T) {
 	for range 4 {
 		c.PutKeys("parcel/", 1000, 16<<10)
 	}
-	rebuilt, _ := c.FindRoles(0)
+	rebuilt, peers := c.FindRoles(0)
+	for _, peer := range peers {
+		c.WaitForMetric(peer, "rootdiff_log_truncated_entries_total", 1) // Otherwise the erased node could catch up from the log.
+	}
 	c.Kill(rebuilt)
 	// With a fixed flow-control window, the delayed acknowledgements bound the link's rate.
 	c.Network.SetDelay(rebuilt, 250*time.Millisecond)

@@ -80,6 +80,7 @@ func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	emitGauge(output, "batch_window_seconds", host.BatchWindow.Seconds(), "Time for which writes are collected into one entry.")
 	emitGauge(output, "pending_write_bytes", n.shards.GetPendingBytes(), "Size of the writes that are queued or proposed.")
 	emitCounter(output, "proposals", host.ProposalCount, "Log entries proposed.")
+	emitCounter(output, "log_truncated_entries", host.TruncatedEntryCount, "Entries of shards that have left the log. A replica that lacks one needs a snapshot.")
 	emitCounter(output, "elections", host.ElectionCount, "Elections started.")
 	emitCounter(output, "snapshots_sent", host.SnapshotsSent, "Replica snapshots sent.")
 	emitCounter(output, "snapshots_received", host.SnapshotsReceived, "Replica snapshots received.")

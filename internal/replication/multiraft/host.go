@@ -91,7 +91,7 @@ type Host struct {
 
 	sendingSnapshots, receivingSnapshots atomic.Int32
 	counters                             struct {
-		proposals, elections, snapshotsSent, snapshotsReceived, damaged, diverged atomic.Uint64
+		proposals, elections, snapshotsSent, snapshotsReceived, damaged, diverged, truncatedEntries atomic.Uint64
 	}
 }
 
@@ -226,7 +226,8 @@ func (h *Host) Close() error {
 func (h *Host) Stats() Stats {
 	stats := Stats{
 		ProposalCount: h.counters.proposals.Load(), ElectionCount: h.counters.elections.Load(),
-		SnapshotsSent: h.counters.snapshotsSent.Load(), SnapshotsReceived: h.counters.snapshotsReceived.Load(),
+		TruncatedEntryCount: h.counters.truncatedEntries.Load(),
+		SnapshotsSent:       h.counters.snapshotsSent.Load(), SnapshotsReceived: h.counters.snapshotsReceived.Load(),
 		DamagedReplicaCount: h.counters.damaged.Load(), DivergedReplicaCount: h.counters.diverged.Load(),
 	}
 	for _, group := range *h.groups.Load() {

@@ -84,6 +84,9 @@ func (w *worker) truncateLogs() {
 		}
 		index = min(index, durableIndex)
 		if index > r.getBaseIndex() {
+			if r.slot.id != MetadataGroup {
+				w.host.counters.truncatedEntries.Add(index - r.getBaseIndex())
+			}
 			r.leaveFastPath() // The replay needs the term of the last entry that Raft knows.
 			r.beginWrite()
 			w.batch.Truncate(r.slot.id, index)
