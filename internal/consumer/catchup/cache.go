@@ -94,7 +94,9 @@ func (e *cacheEntry) getSizeBytes() int64 {
 // eviction. A page is valid on every replica, although where it ends depends on the replica's
 // checkpoints, so it survives a rebuild.
 type pageCache struct {
-	entries             map[string]*cacheEntry
+	entries map[string]*cacheEntry
+	// byChanges has entries with compressed changes. Consumers at different roots get equal ones if the same keys have changed since.
+	byChanges           map[history.ChangesID]*cacheEntry
 	shortFIFO, longFIFO []*cacheEntry
 	bytes, maxBytes     int64
 	isSweepScheduled    bool
@@ -120,6 +122,9 @@ func (c *pageCache) evictFirst(fifo *[]*cacheEntry) {
 	entry := (*fifo)[0]
 	c.bytes -= entry.getSizeBytes()
 	delete(c.entries, entry.key)
+	if c.byChanges[entry.page.changesID] == entry {
+		delete(c.byChanges, entry.page.changesID)
+	}
 	(*fifo)[0], *fifo = nil, (*fifo)[1:]
 }
 
@@ -152,6 +157,9 @@ func (s *Service) runTask(t *task) int {
 	if err != nil {
 		t.complete(nil, err)
 		return 0
+	}
+	if t.class == bulk && t.query.diff.From != nil {
+		s.config.Scheduler.ReserveBulkCores(t.query.store.GetNodeChangeRate() * catchUpCostPerChange.Seconds())
 	}
 	if t.acceptsEarlierTarget() {
 		s.adoptSharedTarget(t)
@@ -186,6 +194,9 @@ func (s *Service) addEntry(entry *cacheEntry, isLongDiff bool) {
 	}
 	entry.expiresAt = now.Add(lifetime)
 	s.cache.entries[entry.key] = entry
+	if page := &entry.page; page.isCompressed && page.changesID != (history.ChangesID{}) {
+		s.cache.byChanges[page.changesID] = entry
+	}
 	*fifo = append(*fifo, entry)
 	s.cache.bytes += entry.getSizeBytes()
 	s.cache.evictEntries(now)
@@ -221,17 +232,29 @@ func (s *Service) readPage(t *task) int {
 	return len(entry.page.Changes)
 }
 
+func (s *Service) findChanges(id history.ChangesID) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if entry := s.cache.byChanges[id]; entry != nil {
+		return entry.page.Changes
+	}
+	return nil
+}
+
 // fillEntry reads the page of first, and answers the tasks that wait for it.
 func (s *Service) fillEntry(first *task, entry *cacheEntry) int {
 	query := &first.query
-	page, err := query.buildPage()
+	page, err := query.buildPage(s.findChanges)
 	s.mutex.Lock()
 	s.stats.NodesRead += uint64(page.NodesRead)
 	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)
 	s.stats.BytesRead += uint64(page.BytesRead)
 	waiters := entry.waiters
 	entry.waiters, entry.page = nil, page
-	if err == nil && len(page.Changes)+page.BytesRead >= minCachedWork {
+	if page.isShared {
+		s.stats.SharedPages++
+	}
+	if err == nil && !page.isShared && len(page.Changes)+page.BytesRead >= minCachedWork {
 		s.addEntry(entry, first.class == bulk && (!page.Done || len(query.diff.AfterKey) > 0))
 	} else {
 		delete(s.cache.entries, entry.key)

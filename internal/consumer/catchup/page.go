@@ -25,6 +25,9 @@ type builtPage struct {
 	history.DiffPage
 	isCompressed bool
 	splitKeys    [][]byte
+	// changesID is zero if it is unknown. isShared is true if Changes belongs to an earlier page with that identity.
+	changesID history.ChangesID
+	isShared  bool
 }
 
 func (p *builtPage) getSizeBytes() int {
@@ -35,11 +38,16 @@ func (p *builtPage) getSizeBytes() int {
 	return byteCount
 }
 
-// buildPage reads the page of q.
-func (q *pageQuery) buildPage() (page builtPage, err error) {
+// buildPage reads the page of q. findChanges returns the compressed changes of another page, or nil.
+func (q *pageQuery) buildPage(findChanges func(history.ChangesID) []byte) (page builtPage, err error) {
 	request := q.diff
+	var sharedChanges []byte
 	if q.isCompressed {
 		request.Allocate = rpc.TakeBuffer
+		request.HasChanges = func(id history.ChangesID) bool {
+			page.changesID, sharedChanges = id, findChanges(id)
+			return sharedChanges != nil
+		}
 	}
 	if q.ranges != nil {
 		page.DiffPage, err = q.readRanges()
@@ -54,7 +62,9 @@ func (q *pageQuery) buildPage() (page builtPage, err error) {
 		// Smaller pages are the first of a diff, which may be short, or those of a node that lacks memory.
 		page.splitKeys, err = q.splitRemainder(page.LastKey)
 	}
-	if err == nil && q.isCompressed && len(page.Changes) >= minCompressedBytes {
+	if sharedChanges != nil {
+		page.Changes, page.isCompressed, page.isShared = sharedChanges, true, true
+	} else if err == nil && q.isCompressed && len(page.Changes) >= minCompressedBytes {
 		err = page.compressChanges()
 	}
 	if err != nil {

@@ -18,6 +18,10 @@ const (
 // sendCostPerByte estimates the CPU time that gRPC and the kernel spend on a result. A cached page costs little else.
 const sendCostPerByte = time.Nanosecond
 
+// catchUpCostPerChange is the CPU time that consumers who are behind get for each new change of the node, so that they gain on the writes at
+// any load. A change takes about 2 µs to deliver, and each of three replicas serves a third, so this is twice the need of six full readers.
+const catchUpCostPerChange = 8 * time.Microsecond
+
 // queue holds one consumer's tasks of one class. It has at most one turn waiting in the node's scheduler, and
 // picks the task only when that turn runs, because its window may have closed meanwhile.
 type queue struct {

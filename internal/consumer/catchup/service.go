@@ -83,7 +83,7 @@ type Service struct {
 func NewService(config Config) *Service {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Service{config: config}
-	s.cache = pageCache{entries: map[string]*cacheEntry{}, maxBytes: config.CacheBytes}
+	s.cache = pageCache{entries: map[string]*cacheEntry{}, byChanges: map[history.ChangesID]*cacheEntry{}, maxBytes: config.CacheBytes}
 	return s
 }
 

@@ -78,7 +78,7 @@ func TestEachStageRaisesTheSignalAndReleasesIt(t *testing.T) {
 		runNode(t, func(t *testing.T, n *simulatedNode) {
 			n.observeFor(time.Second, stage, newConstantDelay(0), 20*time.Millisecond)
 			n.observeFor(500*time.Millisecond, stage, newConstantDelay(50*time.Millisecond), 20*time.Millisecond)
-			require.Equal(t, minBulkCores, n.scheduler.GetCoreLimit(Bulk))
+			require.Equal(t, 32*minBulkShare, n.scheduler.GetCoreLimit(Bulk))
 			require.Greater(t, n.controller.GetInterval(time.Now(), testCadence, ManyMessages), 2*testCadence.Busy)
 			n.observeFor(time.Second, stage, newConstantDelay(0), 20*time.Millisecond)
 			n.requireIdle(t)
@@ -130,6 +130,7 @@ func TestBulkWorkTakesTheSpareCoresAtAShortDelay(t *testing.T) {
 func TestFlowsShareTheBulkCoresByTimeAndLiveWorkPassesThem(t *testing.T) {
 	runNode(t, func(t *testing.T, n *simulatedNode) {
 		n.observeFor(time.Second, LogStage, newConstantDelay(time.Second), 0)
+		n.scheduler = NewScheduler(t.Context(), &n.controller, 4)
 		var usedTimes [2]atomic.Int64
 		var isStopped atomic.Bool
 		for index, cost := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
@@ -157,5 +158,18 @@ func TestFlowsShareTheBulkCoresByTimeAndLiveWorkPassesThem(t *testing.T) {
 		startedAt = time.Now()
 		n.scheduler.Yield(t.Context(), 10*time.Millisecond)
 		require.Zero(t, time.Since(startedAt))
+	})
+}
+
+func TestReservationRaisesTheFloorOfBulkWorkUntilItExpires(t *testing.T) {
+	runNode(t, func(t *testing.T, n *simulatedNode) {
+		n.observeFor(time.Second, LogStage, newConstantDelay(time.Second), 0)
+		for reservedCores, expected := range map[float64]float64{0: 4, 2.5: 6.5, 100: 16} {
+			n.scheduler.ReserveBulkCores(reservedCores)
+			require.Equal(t, expected, n.scheduler.GetCoreLimit(Bulk))
+		}
+		n.scheduler.ReserveBulkCores(3)
+		n.observeFor(signalLifetime, LogStage, newConstantDelay(time.Second), 0)
+		require.Equal(t, 4.0, n.scheduler.GetCoreLimit(Bulk))
 	})
 }

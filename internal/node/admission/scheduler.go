@@ -6,14 +6,17 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
 const (
-	// minBulkCores keeps a catch-up from starving on an overloaded node.
-	minBulkCores = 0.5
+	// An overloaded node leaves bulk work minBulkShare of its cores, and at least minBulkCores. Reservations raise that to
+	// at most maxReservedShare.
+	minBulkCores                   = 0.5
+	minBulkShare, maxReservedShare = 1.0 / 8, 1.0 / 2
 	// maxYieldFactor is how many times its duration a step of background work sleeps at most.
 	maxYieldFactor = 3
 )
@@ -61,9 +64,10 @@ type pool struct {
 // the least time. Each Priority has its own workers: with strict priority in one pool, a busy node would never
 // finish a catch-up. The cores of the Bulk workers follow the Controller. It is safe for concurrent use.
 type Scheduler struct {
-	lifetime   context.Context
-	controller *Controller
-	coreCount  int
+	lifetime    context.Context
+	controller  *Controller
+	coreCount   int
+	reservation atomic.Pointer[reservation]
 
 	mutex sync.Mutex // Guards pools. It is never held during a task.
 	pools [priorityCount]pool
@@ -80,8 +84,23 @@ func (s *Scheduler) GetCoreLimit(priority Priority) float64 {
 	if priority == Interactive {
 		return float64(max(2, s.coreCount/2))
 	}
+	now, coreCount := time.Now(), float64(s.coreCount)
+	floor := minBulkShare * coreCount
+	if reserved := s.reservation.Load(); reserved != nil && now.Before(reserved.expiresAt) {
+		floor = min(floor+reserved.cores, maxReservedShare*coreCount)
+	}
 	// Even an idle node keeps processors for the write path, whose goroutines would otherwise wait behind whole tasks.
-	return max(float64(max(2, s.coreCount*3/4))*s.controller.getBulkShare(time.Now()), minBulkCores)
+	return max(float64(max(2, s.coreCount*3/4))*s.controller.getBulkShare(now), floor, minBulkCores)
+}
+
+type reservation struct {
+	cores     float64
+	expiresAt time.Time
+}
+
+// ReserveBulkCores raises the least share of Bulk work by cores for the next signalLifetime. It replaces the previous reservation.
+func (s *Scheduler) ReserveBulkCores(cores float64) {
+	s.reservation.Store(&reservation{cores, time.Now().Add(signalLifetime)})
 }
 
 // Submit queues task. A flow's tasks start in the order of their submission.

@@ -48,12 +48,12 @@ func (w nodeWriter) WriteNode(encoded []byte) (tree.Locator, error) {
 	return locator, nil
 }
 
-// advanceCheckpoint runs the next step of a checkpoint that is due and large. changeCount is that of
+// advanceCheckpoint runs the next step of a checkpoint that is due, and large or periodic. changeCount is that of
 // the publish. It requires s.mutex, and the caller must update the view before it uses the tree again.
 func (s *Store) advanceCheckpoint(changeCount int) (err error) {
 	progress, stepBytes := &s.interval.checkpoint, s.environment.policy.checkpointStepBytes
 	s.updatePendingCheckpoint()
-	if progress.isFinished || !progress.isStarted && (s.tree.DirtyBytes() <= stepBytes || !s.isCheckpointDue()) {
+	if progress.isFinished || !progress.isStarted && (s.tree.DirtyBytes() <= stepBytes && !s.isPeriodicCheckpointDue() || !s.isCheckpointDue()) {
 		return nil
 	}
 	now := time.Now()
@@ -79,7 +79,7 @@ func (s *Store) hasSpareDiskCapacity() bool {
 
 // updatePendingCheckpoint requires s.mutex.
 func (s *Store) updatePendingCheckpoint() {
-	s.hasPendingCheckpoint.Store(s.interval.checkpoint.isStarted || s.tree.DirtyBytes() >= s.environment.policy.minPeriodicDirtyBytes)
+	s.hasPendingCheckpoint.Store(s.interval.checkpoint.isStarted || s.needsPeriodicCheckpoint())
 }
 
 // HasPendingCheckpoint reports whether a checkpoint has started, or will become due without further writes.

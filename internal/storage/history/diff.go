@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -20,6 +21,8 @@ const (
 	maxComparedBytes = 32 << 20
 	// A page that examines minScanKeys keys is probably followed by more.
 	minScanKeys = 768
+	// A live key takes about as long in a tree as deletedKeysPerLiveKey in runs.
+	deletedKeysPerLiveKey = 4
 	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
 	maxChangeOverheadBytes = 9
 )
@@ -45,6 +48,12 @@ type DiffRequest struct {
 	MaxBytes, MaxChanges int
 	// Allocate, if set, may be called on the calling goroutine for an empty slice to build Changes in.
 	Allocate func(byteCount int) []byte
+	// HasChanges, if set, receives an identity of the page's Changes before their values are read. Pages with the same
+	// one have the same Changes, whatever their roots. If it returns true, the page is returned without them.
+	HasChanges func(ChangesID) bool
+
+	// avoidsTree keeps a snapshot in the runs.
+	avoidsTree bool
 }
 
 // DiffPage is one page of a diff. It may be empty and not Done, with LastKey advanced.
@@ -74,6 +83,11 @@ func (s *Store) ReadDiffPage(request DiffRequest) (page DiffPage, err error) {
 		page, err = buildPage(r, request)
 		return err
 	})
+	// The runs alone suffice for a snapshot, so a store with a damaged tree is still a source for repairs.
+	if errors.Is(err, ErrCorrupt) && request.From == nil && !request.avoidsTree {
+		request.avoidsTree = true
+		return s.ReadDiffPage(request)
+	}
 	if err != nil {
 		return DiffPage{}, err
 	}
@@ -104,6 +118,8 @@ type pageBuilder struct {
 	pageBytes      int
 	unchangedCount int
 	comparedBytes  int
+	// snapshotRoot is set while a snapshot reads runs and could continue in a tree.
+	snapshotRoot *locatedRoot
 }
 
 var pageBuilderPool = sync.Pool{New: func() any { return new(pageBuilder) }}
@@ -112,7 +128,7 @@ func (b *pageBuilder) release() {
 	b.plan.reset()
 	b.values.reset()
 	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount, b.comparedBytes = nil, DiffRequest{}, nil, 0, 0, 0
-	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
+	b.changes, b.keys, b.bounds, b.snapshotRoot = b.changes[:0], b.keys[:0], b.bounds[:0], nil
 	pageBuilderPool.Put(b)
 }
 
@@ -129,10 +145,9 @@ func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 		return page, err
 	}
 	done, err := b.selectChanges()
-	if err != nil {
-		return page, err
+	if err == nil && (request.HasChanges == nil || !request.HasChanges(b.identifyChanges())) {
+		page.Changes, err = b.encodeChanges()
 	}
-	page.Changes, err = b.encodeChanges()
 	if err != nil {
 		return page, err
 	}
@@ -148,6 +163,9 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 		return 0, err
 	}
 	if b.request.From == nil {
+		if !b.request.avoidsTree && b.reader.view.canReadSnapshotFromTree(to) {
+			b.snapshotRoot = new(to)
+		}
 		return 0, b.plan.addSnapshot(b.reader, to)
 	}
 	from, err := b.reader.locateRoot(*b.request.From)
@@ -214,9 +232,28 @@ func (b *pageBuilder) selectChanges() (done bool, err error) {
 			if isFull, err := b.examineNextKey(); isFull || err != nil {
 				return false, err
 			}
+			if b.snapshotRoot != nil && b.unchangedCount > b.reader.store.environment.policy.maxDeletedKeys+deletedKeysPerLiveKey*len(b.changes) {
+				keyRange.Start = b.appendBound(b.lastKey, 0)
+				if err := b.continueInTree(keyRange); err != nil {
+					return false, err
+				}
+			}
 		}
 	}
 	return true, nil
+}
+
+// continueInTree replaces the sources of a snapshot by the last checkpoint and the later changes. The runs have an entry
+// for each deleted key until the next base merge, and a tree has none.
+func (b *pageBuilder) continueInTree(keyRange tree.Range) error {
+	to, entriesRead := *b.snapshotRoot, b.plan.entriesRead
+	b.plan.reset()
+	b.reader.releaseRuns()
+	b.snapshotRoot, b.plan.entriesRead = nil, entriesRead
+	if err := b.plan.addFromTree(b.reader, tree.Ref{}, b.reader.view.findCheckpointBefore(to.number), to); err != nil {
+		return err
+	}
+	return b.plan.seek(keyRange)
 }
 
 func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
@@ -291,13 +328,8 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 		values.data = make([]byte, 0, b.pageBytes)
 	}
 	for index := range b.changes {
-		selected, kind := &b.changes[index], wire.ChangeUpdate
-		if !selected.after.isPresent() {
-			kind = wire.ChangeDelete
-		} else if !selected.before.isPresent() {
-			kind = wire.ChangeAdd
-		}
-		values.data = wire.AppendChangeHeader(values.data, kind, selected.depth, selected.key)
+		selected := &b.changes[index]
+		values.data = wire.AppendChangeHeader(values.data, selected.getKind(), selected.depth, selected.key)
 		values.addWithLength(b.reader, selected.key, selected.after)
 		values.addWithLength(b.reader, selected.key, selected.before)
 	}

@@ -90,6 +90,8 @@ type Environment struct {
 	cacheHits, cacheMisses, bytesWritten  atomic.Uint64
 	// replayWork is the sum of the stores' own.
 	replayWork atomic.Int64
+	// changeCount counts the published changes of the current maintenance interval.
+	changeCount, changesPerSecond atomic.Int64
 
 	flushCount, checkpointCount, compactionCount atomic.Uint64
 	mergeCount                                   atomic.Uint64
@@ -203,6 +205,7 @@ func (e *Environment) runMaintenance() {
 			return
 		case now := <-ticker.C:
 			e.blocks.clearIfUnused()
+			e.changesPerSecond.Store((e.changesPerSecond.Load() + int64(float64(e.changeCount.Swap(0))/e.policy.maintenanceInterval.Seconds())) / 2)
 			e.mutex.Lock()
 			for store := range e.stores {
 				store.releaseDurableMemtable(now)

@@ -34,7 +34,7 @@ func (p *plan) getNodesRead() int {
 func (p *plan) addSnapshot(r *reader, to locatedRoot) error {
 	runs, baseIndex := r.view.runs, r.view.getBaseIndex()
 	if len(runs) == 0 {
-		return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to.point)
+		return p.addFromTree(r, tree.Ref{}, r.view.findCheckpointBefore(to.number), to)
 	}
 	var base locatedRoot
 	if baseIndex >= 0 {
@@ -64,7 +64,7 @@ func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
 	if from.root.Generation < r.store.writeBackDeleteGeneration.Load() {
 		return p.addChangeSets(r, start, to.point)
 	}
-	return p.addSegments(r, start, to.point)
+	return p.addSegments(r, start, to)
 }
 
 // preloadFences opens in parallel the files of a diff whose fences are not cached. Each takes several reads in turn.
@@ -134,7 +134,8 @@ func (p *plan) addRun(r *reader, index int, source runSource) error {
 
 // addSegments adds the sources of the diff between two points after the runs. Unless the change indexes
 // cost less, whatever lies between two checkpoints is compared as trees, so only the two edges read change sets.
-func (p *plan) addSegments(r *reader, from, to point) error {
+func (p *plan) addSegments(r *reader, from point, toRoot locatedRoot) error {
+	to := toRoot.point
 	first := r.view.findCheckpointAfter(from, to.number)
 	if first == nil || r.prefersIndexes(from.number, to.number) {
 		return p.addChangeSets(r, from, to)
@@ -147,7 +148,7 @@ func (p *plan) addSegments(r *reader, from, to point) error {
 		return err
 	}
 	if max(first.KeyCount, last.KeyCount) > r.store.environment.policy.maxCachedDiffKeys {
-		return p.addFromTree(r, first.getTreeRef(), last, to)
+		return p.addFromTree(r, first.getTreeRef(), last, toRoot)
 	}
 	changes, err := p.readCheckpointDiff(r, first, last)
 	if err != nil {
@@ -185,11 +186,24 @@ func (r *reader) prefersIndexes(firstNumber, lastNumber uint32) bool {
 	return changeCount < current.active.KeyCount
 }
 
-// addFromTree adds the tree diff from origin to checkpoint, and the change sets from there to a point.
-func (p *plan) addFromTree(r *reader, origin tree.Ref, checkpoint *boundary, to point) error {
+// addFromTree adds the tree diff from origin to checkpoint, and the changes from there to a root after the runs.
+func (p *plan) addFromTree(r *reader, origin tree.Ref, checkpoint *boundary, to locatedRoot) error {
 	p.trees = treeSource{reader: r, from: origin, to: checkpoint.getTreeRef()}
 	p.sources = append(p.sources, &p.trees)
-	return p.addChangeSets(r, point{number: checkpoint.Number + 1}, to)
+	start, err := p.addRuns(r, locateBoundary(checkpoint), to, false)
+	if err != nil {
+		return err
+	}
+	return p.addChangeSets(r, start, to.point)
+}
+
+// canReadSnapshotFromTree reports whether a root follows the runs, and they have all changes since its last checkpoint.
+func (v *view) canReadSnapshotFromTree(to locatedRoot) bool {
+	if len(v.runs) == 0 || to.number <= v.getMergedNumber() {
+		return false
+	}
+	baseIndex := v.getBaseIndex()
+	return baseIndex < 0 || v.runs[baseIndex].End.Number <= v.findCheckpointBefore(to.number).Number
 }
 
 func (p *plan) addChangeSets(r *reader, from, to point) error {

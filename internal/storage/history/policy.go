@@ -29,6 +29,8 @@ type policy struct {
 	// writes, whatever the number and size of its trees. The cost per write falls as the rate of writes rises.
 	checkpointPeriod      time.Duration
 	minPeriodicDirtyBytes int
+	// So does a tree with minPeriodicDeletes, because a snapshot visits each key that was deleted after the last checkpoint.
+	minPeriodicDeletes uint64
 
 	// checkpointStepBytes is the amount of dirty nodes that the writer encodes at once.
 	checkpointStepBytes int
@@ -40,6 +42,9 @@ type policy struct {
 
 	// minCodedBytes is the size of the values from which a segment repays a symbol table.
 	minCodedBytes int
+
+	// A page of a snapshot continues in the tree once it has met maxDeletedKeys more than deletedKeysPerLiveKey for each live one.
+	maxDeletedKeys int
 
 	// catalogBatchFiles is the number of files that the catalog gains at once.
 	catalogBatchFiles int
@@ -91,11 +96,13 @@ var defaultPolicy = policy{
 	checkpointRatio:         failpoint.SelectLimit[uint64](12, 1000),
 	checkpointPeriod:        12 * time.Second,
 	minPeriodicDirtyBytes:   8 << 20,
+	minPeriodicDeletes:      failpoint.SelectLimit[uint64](8192, 256),
 	checkpointStepBytes:     failpoint.SelectLimit(4<<20, 8<<10),
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
 	minCodedBytes:           failpoint.SelectLimit(64<<10, 1<<10),
+	maxDeletedKeys:          failpoint.SelectLimit(256, 2),
 	catalogBatchFiles:       8,
 	segmentBatchFiles:       failpoint.SelectLimit(24, 2),
 	segmentBatchBytes:       32 << 20,
@@ -121,6 +128,7 @@ type interval struct {
 	startedAt                 time.Time
 	segmentCount              int
 	changeCount, payloadBytes uint64
+	deleteCount               uint64
 	garbageBytes              uint64 // change entries and replaced values, which expiry will free
 	checkpoint                checkpointProgress
 }
@@ -168,5 +176,15 @@ func (s *Store) isCheckpointDue() bool {
 	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.checkpointJitter*float64(limits.maxIntervalSegments) ||
 		float64(s.interval.payloadBytes) >= s.checkpointJitter*float64(limits.checkpointRatio)*float64(s.tree.DirtyBytes()) ||
-		s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes && time.Since(s.interval.startedAt).Seconds() >= s.checkpointJitter*limits.checkpointPeriod.Seconds()
+		s.isPeriodicCheckpointDue()
+}
+
+// needsPeriodicCheckpoint requires s.mutex, as does isPeriodicCheckpointDue.
+func (s *Store) needsPeriodicCheckpoint() bool {
+	limits := &s.environment.policy
+	return s.tree.DirtyBytes() >= limits.minPeriodicDirtyBytes || s.interval.deleteCount >= limits.minPeriodicDeletes
+}
+
+func (s *Store) isPeriodicCheckpointDue() bool {
+	return s.needsPeriodicCheckpoint() && time.Since(s.interval.startedAt).Seconds() >= s.checkpointJitter*s.environment.policy.checkpointPeriod.Seconds()
 }

@@ -112,6 +112,9 @@ func (s *Store) recordPendingWrites(list *changeList) {
 		}
 		list.appendChange(key, transition{write.before, after, write.after.Depth})
 		s.interval.changeCount++
+		if write.isAbsent {
+			s.interval.deleteCount++
+		}
 		s.interval.payloadBytes += uint64(len(key)) + uint64(after.size)
 		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.size)
 	}

@@ -42,6 +42,13 @@ func (s *Store) acquireReader(current *view) *reader {
 func (r *reader) release() {
 	r.store, r.view = nil, nil
 	r.blocks.Reset()
+	r.releaseRuns()
+	r.runUsage = segment.StreamUsage{}
+	readerPool.Put(r)
+}
+
+// releaseRuns drops the positions in all runs.
+func (r *reader) releaseRuns() {
 	if r.hasUsedRuns {
 		for _, run := range r.runs {
 			if run.file != nil {
@@ -49,8 +56,7 @@ func (r *reader) release() {
 			}
 		}
 	}
-	r.hasUsedRuns, r.runUsage = false, segment.StreamUsage{}
-	readerPool.Put(r)
+	r.hasUsedRuns = false
 }
 
 // read runs operation on the current view. Views pin no files, so operation fails if a compaction

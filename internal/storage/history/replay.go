@@ -124,6 +124,9 @@ func (s *Store) replayEdits(edits []tree.Edit) error {
 		}
 		for index := range batch {
 			batch[index].Path = lookups[index].Path
+			if batch[index].Delete {
+				s.interval.deleteCount++
+			}
 		}
 		if err := s.tree.Apply(batch); err != nil {
 			return err

@@ -16,6 +16,7 @@ func (s *Store) addReplayWork(changeCount int) {
 	}
 	s.replayWork.Add(work)
 	s.environment.replayWork.Add(work)
+	s.environment.changeCount.Add(int64(changeCount))
 }
 
 func (s *Store) clearReplayWork() { s.environment.replayWork.Add(-s.replayWork.Swap(0)) }

@@ -94,6 +94,9 @@ func (s *Store) Stats() Stats {
 	return stats
 }
 
+// GetNodeChangeRate returns the changes per second that all stores of the Environment have published recently.
+func (s *Store) GetNodeChangeRate() float64 { return float64(s.environment.changesPerSecond.Load()) }
+
 // GetCurrentRoot returns the last published root: initially the empty root at position (0, 0).
 func (s *Store) GetCurrentRoot() wire.Root { return s.view.Load().active.Root }
 

@@ -38,6 +38,7 @@ var smallPolicy = func() policy {
 	small.maxIndexedSegments, small.segmentBatchSpread, small.maxCachedDiffKeys = 4, 0, 300
 	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
 	small.catalogBatchFiles, small.minCodedBytes = 4, 1<<10
+	small.maxDeletedKeys = 2
 	return small
 }()
 
