@@ -90,6 +90,8 @@ func (r *replica) prepareVote(from ReplicaID, m *pb.Message) bool {
 			r.forgetLeader(timing.VoteTimeoutTicks)
 		} else if r.election.HasLeaseExpired(electionView{r}) {
 			r.forgetLeader(timing.RankDelayTicks)
+		} else if m.GetType() == pb.MsgPreVote {
+			r.ignoredPreVote, r.ignoredPreVoteTick = m, r.worker.tickCount
 		}
 	}
 	// After a restart all pre-votes wait for the same connections, so their order must spread the leaders as placement does.
@@ -112,5 +114,10 @@ func (r *replica) handleUnreachableNode(node NodeID, isTerminated bool) {
 		}
 	} else if isTerminated && r.node != nil && r.leader.GetNodeID() == node {
 		r.stepElection(election.LeaderTermination{})
+		// The candidate may have learnt of the termination first. Its next pre-vote would follow only after timing.PreVoteRetryTicks.
+		if m := r.ignoredPreVote; m != nil && r.node != nil && r.worker.tickCount-r.ignoredPreVoteTick < timing.PreVoteRetryTicks {
+			r.ignoredPreVote = nil
+			r.handleRaftMessage(ReplicaID(m.GetFrom()), m)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -264,4 +265,22 @@ func TestSoleVoterReadsWaitForItsFirstEntry(t *testing.T) {
 		s.runFor(5 * time.Millisecond)
 	}
 	require.Positive(t, s.readCount)
+}
+
+// Neither a preferred successor with a shorter log, nor one that learns of the kill first, leaves the election to a timer.
+func TestKilledLeaderIsReplacedWithinOneTick(t *testing.T) {
+	for seed := range uint64(40) {
+		s := newSimulator(t, seed, 3)
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+		s.write(0, 3)
+		s.runFor(time.Second)
+		if seed%2 == 0 {
+			s.blockedLinks[[2]NodeID{1, 2}] = true
+			s.write(0, 1)
+			s.heal()
+		}
+		s.runFor(5 * time.Millisecond)
+		s.kill(1)
+		s.runUntil(tickInterval+20*time.Millisecond, fmt.Sprint("a leader with seed ", seed), func() bool { return s.findLeader(0) != 0 })
+	}
 }

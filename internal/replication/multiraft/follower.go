@@ -3,6 +3,8 @@ package multiraft
 import (
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/election"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
@@ -64,6 +66,9 @@ type followerState struct {
 	// flushRequestIndex is the applied index at the tick flushRequestTick, when the log last asked for a flush.
 	flushRequestIndex uint64
 	flushRequestTick  int64
+	// ignoredPreVote is the latest that arrived during a leader's lease, at ignoredPreVoteTick.
+	ignoredPreVote     *pb.Message
+	ignoredPreVoteTick int64
 	// commitFailureUntilTick is timing.CommitFailureMemoryTicks after this replica last forced a transfer.
 	commitFailureUntilTick int64
 }

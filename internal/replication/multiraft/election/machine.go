@@ -113,6 +113,11 @@ func (m *Machine) handleEvent(event Event, view View) Action {
 		}
 	case ShorterLog:
 		m.mayBeOnlyElectable = true
+		// Without the terminated leader, the other of three voters cannot win. Waiting for the delay of the rank would be in vain.
+		hasLostLeader := m.state == Waiting && m.leaderlessTermCount == 0 && view.GetTick() < m.terminatedUntilTick
+		if hasLostLeader && view.GetVoterCount() == 3 && view.CanServeAtOnce() {
+			return StartCampaign
+		}
 	case RejectedPreVote:
 		m.elapsedTicks, m.timeoutTicks = timing.ImpairedDelayTicks, 1
 	case ForcedTransfer:
