@@ -161,15 +161,15 @@ func (r *TransactionReader) Next() bool {
 		return false
 	}
 	for range operationCount {
-		tag := decoder.ReadUint8()
-		operation := Operation{Kind: OperationKind(tag & 0xf), Condition: ConditionKind(tag >> 4), Key: decoder.ReadBytes()}
+		r.Operations = append(r.Operations, Operation{})
+		operation, tag := &r.Operations[len(r.Operations)-1], decoder.ReadUint8()
+		operation.Kind, operation.Condition, operation.Key = OperationKind(tag&0xf), ConditionKind(tag>>4), decoder.ReadBytes()
 		if operation.Condition == ConditionValueHash {
 			copy(operation.ValueHash[:], decoder.ReadFixed(uint64(len(operation.ValueHash))))
 		}
 		if operation.Kind == OperationPut {
 			operation.Value = decoder.ReadBytes()
 		}
-		r.Operations = append(r.Operations, operation)
 	}
 	r.PackedOperations = packed[:len(packed)-decoder.Len()]
 	return !decoder.hasFailed

@@ -144,9 +144,8 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		return r.executeOperationEntry(entry.operation, own)
 	}
 	for index := entry.firstCommand; index < entry.endCommand; index++ {
-		command := &batch.commands[index]
-		result, refusal, err := r.executeOnce(command, func(transactions []byte) (Result, error) {
-			return r.executeTransactions(transactions, command.IdempotencyKey, batch.writes[batch.firstWrites[index]:])
+		result, refusal, err := r.executeOnce(&batch.commands[index], func() (Result, error) {
+			return r.executeTransactions(batch, batch.transactions[batch.firstTransactions[index]:batch.firstTransactions[index+1]])
 		})
 		switch {
 		case own != nil && err != nil:
@@ -167,31 +166,26 @@ type keyedPosition struct {
 	position         wire.Position
 }
 
-// executeTransactions takes the prepared writes from the first operation of transactions on. commandKey,
-// unless it is empty, is the idempotency key of the only transaction. The result is valid until the next call.
-func (r *Replica) executeTransactions(transactions, commandKey []byte, writes []history.Write) (Result, error) {
+// executeTransactions executes those of one command of batch. The result is valid until the next call.
+func (r *Replica) executeTransactions(batch *entryBatch, transactions []decodedTransaction) (Result, error) {
 	outcomes := r.outcomes[:0]
-	reader := &r.transactions
-	execute := func() (wire.Outcome, error) {
-		outcome, err := r.executeTransaction(reader.Depth, reader.Operations, writes)
-		if outcome == wire.OutcomeChanged || outcome == wire.OutcomeReplaced {
-			r.advancePosition()
-		}
-		return outcome, err
-	}
 	r.keyedPositions = r.keyedPositions[:0]
-	for reader.Reset(transactions); reader.Next(); writes = writes[len(reader.Operations):] {
-		key := commandKey
-		if len(key) == 0 {
-			key = reader.IdempotencyKey
+	for index := range transactions {
+		transaction := &transactions[index]
+		execute := func() (wire.Outcome, error) {
+			outcome, err := r.executeTransaction(transaction.depth, batch.checks[transaction.firstWrite:transaction.endWrite], batch.writes[transaction.firstWrite:transaction.endWrite])
+			if outcome == wire.OutcomeChanged || outcome == wire.OutcomeReplaced {
+				r.advancePosition()
+			}
+			return outcome, err
 		}
 		var outcome wire.Outcome
 		var err error
-		if len(key) == 0 {
+		if len(transaction.idempotencyKey) == 0 {
 			outcome, err = execute()
 		} else {
-			keyed := keyedPosition{transactionIndex: len(outcomes)}
-			outcome, keyed.position, err = r.executeKeyed(key, reader.PackedOperations, execute)
+			keyed := keyedPosition{transactionIndex: index}
+			outcome, keyed.position, err = r.executeKeyed(transaction.idempotencyKey, transaction.packedOperations, execute)
 			r.keyedPositions = append(r.keyedPositions, keyed)
 		}
 		if err != nil {
@@ -209,7 +203,7 @@ func (r *Replica) executeTransactions(transactions, commandKey []byte, writes []
 			result.OwnPositions = wire.AppendOwnPosition(result.OwnPositions, keyed.transactionIndex, keyed.position)
 		}
 	}
-	return result, reader.Err()
+	return result, nil
 }
 
 // advancePosition records that the current entry has staged a write.
@@ -222,38 +216,41 @@ func (r *Replica) advancePosition() {
 
 // executeTransaction evaluates every condition against the state before the transaction. It stores
 // only the last write to each key, so a concurrent read cannot see an intermediate value.
-func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, writes []history.Write) (wire.Outcome, error) {
+func (r *Replica) executeTransaction(depth uint8, checks []operationCheck, writes []history.Write) (wire.Outcome, error) {
 	changedOutcome := wire.OutcomeChanged
-	for index := range operations {
-		holds, found, err := r.evaluateCondition(&operations[index])
+	for index := range checks {
+		if checks[index].condition == wire.ConditionNone {
+			continue
+		}
+		holds, found, err := r.evaluateCondition(&checks[index], writes[index].Key)
 		if !holds {
 			return wire.OutcomeConditionFailed, err
 		}
-		if found && operations[index].Condition == wire.ConditionAny {
+		if found && checks[index].condition == wire.ConditionAny {
 			changedOutcome = wire.OutcomeReplaced
 		}
 	}
 	var writtenKeys map[string]bool
-	if len(operations) > maxComparedOperations {
-		writtenKeys = make(map[string]bool, len(operations))
+	if len(writes) > maxComparedOperations {
+		writtenKeys = make(map[string]bool, len(writes))
 	}
 	outcome := wire.OutcomeUnchanged
-	for index := len(operations) - 1; index >= 0; index-- {
-		operation := &operations[index]
-		if operation.Kind == wire.OperationCheck {
+	for index := len(writes) - 1; index >= 0; index-- {
+		write := &writes[index]
+		if !checks[index].isWrite {
 			continue
 		}
 		if writtenKeys != nil {
-			if writtenKeys[string(operation.Key)] {
+			if writtenKeys[string(write.Key)] {
 				continue
 			}
-			writtenKeys[string(operation.Key)] = true
-		} else if containsWrite(operations[index+1:], operation.Key) {
+			writtenKeys[string(write.Key)] = true
+		} else if containsWrite(checks[index+1:], writes[index+1:], write.Key) {
 			continue
 		}
-		if r.store.Stage(&writes[index], depth) {
+		if r.store.Stage(write, depth) {
 			outcome = changedOutcome
-			if depth > 0 && operation.Kind == wire.OperationDelete {
+			if depth > 0 && write.IsDelete {
 				r.recordWriteBackDelete()
 			}
 		}
@@ -264,30 +261,26 @@ func (r *Replica) executeTransaction(depth uint8, operations []wire.Operation, w
 // maxComparedOperations is the size up to which comparing all keys of a transaction is cheaper than a map.
 const maxComparedOperations = 16
 
-func containsWrite(operations []wire.Operation, key []byte) bool {
-	for index := range operations {
-		if operations[index].Kind != wire.OperationCheck && bytes.Equal(operations[index].Key, key) {
+func containsWrite(checks []operationCheck, writes []history.Write, key []byte) bool {
+	for index := range writes {
+		if checks[index].isWrite && bytes.Equal(writes[index].Key, key) {
 			return true
 		}
 	}
 	return false
 }
 
-// evaluateCondition looks the key up only if operation has a condition.
-func (r *Replica) evaluateCondition(operation *wire.Operation) (holds, found bool, err error) {
-	if operation.Condition == wire.ConditionNone {
-		return true, false, nil
-	}
-	valueHash, found, err := r.store.Lookup(operation.Key)
+func (r *Replica) evaluateCondition(check *operationCheck, key []byte) (holds, found bool, err error) {
+	valueHash, found, err := r.store.Lookup(key)
 	switch {
 	case err != nil:
 		return false, false, err
-	case operation.Condition == wire.ConditionAny:
+	case check.condition == wire.ConditionAny:
 		return true, found, nil
-	case operation.Condition == wire.ConditionAbsent:
+	case check.condition == wire.ConditionAbsent:
 		return !found, found, nil
 	}
-	return found && (operation.Condition == wire.ConditionPresent || valueHash == operation.ValueHash), found, nil
+	return found && (check.condition == wire.ConditionPresent || valueHash == check.valueHash), found, nil
 }
 
 // publishRoot ends an entry that is a publish point.

@@ -76,15 +76,15 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 
 // executeOnce runs execute unless command repeats an earlier one. A failure of execute is returned
 // as err and leaves the state unusable. The result is valid until the next call.
-func (s *state) executeOnce(command *Command, execute func(transactions []byte) (Result, error)) (result Result, refusal *apierror.Error, err error) {
+func (s *state) executeOnce(command *Command, execute func() (Result, error)) (result Result, refusal *apierror.Error, err error) {
 	current, result, refusal := s.admitCommand(command)
 	if current == nil {
 		if failpoint.IsActive("retry_applied_twice") && refusal == nil {
-			result, err = execute(command.Transactions)
+			result, err = execute()
 		}
 		return result, refusal, err
 	}
-	result, err = execute(command.Transactions)
+	result, err = execute()
 	current.lastSequence++
 	s.resultBytes += current.addResult(&result)
 	return result, nil, err

@@ -15,7 +15,7 @@ func TestResultsOfClosedClientsDoNotBlockWrites(t *testing.T) {
 	s.version = wire.FormatVersion3
 	outcomes, executionCount := make([]wire.Outcome, maxResultBytes/8), 0
 	executeCommand := func(id byte) Result {
-		result, refusal, err := s.executeOnce(&Command{Session: SessionID{id}, Sequence: 1}, func([]byte) (Result, error) {
+		result, refusal, err := s.executeOnce(&Command{Session: SessionID{id}, Sequence: 1}, func() (Result, error) {
 			executionCount++
 			return Result{Outcomes: outcomes}, nil
 		})

@@ -109,8 +109,7 @@ func decodeEntry(data []byte, buffer *[]byte, commands []Command) (entryHeader, 
 		decoder = wire.NewDecoder(decoded)
 	}
 	for decoder.Len() > 0 {
-		commands = append(commands, Command{})
-		decoder.ReadCommand(&commands[len(commands)-1])
+		decoder.ReadCommand(extendSlice(&commands))
 	}
 	return header, commands, decoder.Err()
 }

@@ -423,7 +423,7 @@ func TestUnacknowledgedResultsAreBounded(t *testing.T) {
 	require.NoError(t, err)
 	outcomes := make([]wire.Outcome, maxResultBytes/2)
 	execute := func(command Command) *apierror.Error {
-		_, refusal, err := s.executeOnce(&command, func([]byte) (Result, error) { return Result{Outcomes: outcomes}, nil })
+		_, refusal, err := s.executeOnce(&command, func() (Result, error) { return Result{Outcomes: outcomes}, nil })
 		require.NoError(t, err)
 		return refusal
 	}

@@ -80,7 +80,6 @@ func (s *session) discardOutcomes() (byteCount int) {
 	return byteCount
 }
 
-
 // sessionTable is a hash table with linear probing. Unlike a map, it lets the applier prefetch a session without waiting for it.
 type sessionTable struct {
 	// slots is empty, or its length is a power of two and over twice count.
