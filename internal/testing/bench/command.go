@@ -79,6 +79,10 @@ func (o *Options) ConfigureRuntime(sharesMachine bool) {
 	if err == nil {
 		debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(machineBytes/5*2)))
 	}
+	if os.Getenv(writerSetupVariable) != "" {
+		// The writers allocate their records and clients at once, and access them at random.
+		goheap.SetExpectedHeap(hugePageHeapBytes)
+	}
 	goheap.AdviseHugePages(hugePageHeapBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbageCollectionPercent)
