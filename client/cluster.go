@@ -113,6 +113,12 @@ func (c *cluster) getNode(nodeID uint32) *node {
 	return c.nodes[nodeID]
 }
 
+// isNodeDown is also true for a node that the topology does not name.
+func (c *cluster) isNodeDown(nodeID uint32) bool {
+	node := c.getNode(nodeID)
+	return node == nil || node.isDown()
+}
+
 // sampleAddresses returns the addresses of up to two nodes in use and of one random node.
 func (c *cluster) sampleAddresses() (addresses []string) {
 	c.mutex.RLock()

@@ -97,7 +97,9 @@ func (w *shardWriter) recoverSession() {
 	case err.Code == apierror.Overloaded || err.Code == apierror.SequenceGap:
 		w.leaderID, isImmediate = w.nodeID, false
 	default:
-		w.leaderID = err.Leader
+		// A replica that names a live leader has ended the search. The delay applies again if that one refuses too.
+		isRedirect := err.Leader != 0 && err.Leader != w.nodeID && w.leaderID != w.nodeID && !w.cluster.isNodeDown(err.Leader)
+		w.leaderID, isImmediate = err.Leader, isImmediate || isRedirect
 		if w.failureCount > 2 {
 			w.cluster.client.refreshTopology()
 		}

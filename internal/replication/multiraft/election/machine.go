@@ -133,7 +133,11 @@ func (m *Machine) handleEvent(event Event, view View) Action {
 // setTimer schedules a campaign after baseTicks plus the delay of the replica's rank.
 func (m *Machine) setTimer(baseTicks int64, view View) {
 	m.elapsedTicks, m.timeoutTicks = 0, baseTicks
-	if rank := view.GetRank(m.lastLeader); rank > 0 {
+	switch rank := view.GetRank(m.lastLeader); {
+	case rank <= 0:
+	case baseTicks == 0 && m.lastLeader == m.terminatedLeader && view.GetTick() < m.terminatedUntilTick:
+		m.timeoutTicks = rank * timing.TerminationRankDelayTicks
+	default:
 		m.timeoutTicks += rank*timing.RankDelayTicks + m.random.Int64N(2)
 	}
 }
