@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -25,7 +27,9 @@ type editor struct {
 	// steps has, for each edit of a stage, its path from the root to the leaf.
 	steps []step
 	// deferred has the inserts and deletes that may move a boundary, in descending order.
-	deferred       []levelEdit
+	deferred []levelEdit
+	// neighbors has the leaves next to those of deferred that are not loaded, which are read together.
+	neighbors      []nodeLoad
 	hasChangedKeys bool
 	rechunker
 }
@@ -75,7 +79,7 @@ func (e *editor) releaseToPool() {
 	}
 	clear(e.steps[:cap(e.steps)])
 	clear(e.deferred)
-	e.tree, e.deferred, e.hasChangedKeys = nil, e.deferred[:0], false
+	e.tree, e.deferred, e.neighbors, e.hasChangedKeys = nil, e.deferred[:0], clearLoads(e.neighbors), false
 	editorPool.Put(e)
 }
 
@@ -89,6 +93,11 @@ func (e *editor) applyEdits(edits []Edit) error {
 	for end := len(edits); end > 0 && err == nil; end -= maxStageLength {
 		start := max(end-maxStageLength, 0)
 		err = e.editLeaves(root, edits[start:end], e.paths[start:end])
+	}
+	// A later stage may have loaded a neighbor, and modified it.
+	e.neighbors = slices.DeleteFunc(e.neighbors, func(load nodeLoad) bool { return !load.needsLoad() })
+	if err == nil && len(e.neighbors) > 0 {
+		err = e.tree.loadChildren(e.neighbors)
 	}
 	slices.Reverse(e.deferred)
 	for start := 0; start < len(e.deferred) && err == nil; start += maxRechunkedEdits {
@@ -196,10 +205,7 @@ func (e *editor) followPaths(root *Node, paths []Path) (err error) {
 func (t *Tree) loadLeaf(path []step) (leaf step, err error) {
 	last := &path[len(path)-1]
 	if len(path) > 1 {
-		parent := path[len(path)-2]
-		if last.node = t.getNode(parent.getChildBlock()); last.node.isPendingDelta {
-			last.node, err = t.loadChild(parent)
-		}
+		last.node, err = t.loadChild(path[len(path)-2])
 	}
 	return *last, err
 }
@@ -211,6 +217,24 @@ func (e *editor) insertOrDelete(path []step, edit *Edit) {
 	}
 	if e.hasChangedKeys = true; !e.spliceLeaf(path, &leafEdit) {
 		e.deferred = append(e.deferred, leafEdit)
-		e.tree.prefetchNeighbors(path)
+		e.prepareNeighbors(path)
+	}
+}
+
+// prepareNeighbors takes the parent and the siblings that rechunking the leaf of path reads. It prefetches them, or adds them to e.neighbors.
+func (e *editor) prepareNeighbors(path []step) {
+	if len(path) == 1 {
+		return
+	}
+	leaf, parent := path[len(path)-1], path[len(path)-2]
+	prefetchBytes(parent.node.getBytes())
+	for _, sibling := range [...]step{{parent.node, parent.index + 1}, {parent.node, parent.index - 1}} {
+		switch {
+		case sibling.index == parent.node.getLength() || sibling.index < 0 || sibling.index < parent.index && leaf.index >= boundaryRadius:
+		case !sibling.needsLoad():
+			prefetch.ReadFrom(e.tree.getChild(sibling), wholeNodeBytes)
+		case !slices.ContainsFunc(e.neighbors[max(len(e.neighbors)-2, 0):], func(load nodeLoad) bool { return load.step == sibling }):
+			e.neighbors = appendLoad(e.neighbors, sibling)
+		}
 	}
 }

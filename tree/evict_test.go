@@ -2,6 +2,7 @@ package tree
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -60,6 +61,54 @@ func TestEvictKeepsModifiedLeavesAsPendingDeltas(t *testing.T) {
 	require.Less(t, f.store.countWrittenBytes()-fullBytes, fullBytes/4)
 	f.evictNodes(0, nil)
 	require.Zero(t, f.tree.MemoryBytes())
+	f.checkContents()
+}
+
+func TestEvictedLeafTakesOneRead(t *testing.T) {
+	keys := generateSequentialKeys(15000)
+	random, f := newRandom(1), newFixture(t, keys)
+	f.flushTree()
+	targetBytes := f.tree.MemoryBytes() / 6
+	for round := range 3000 {
+		key := keys[random.IntN(len(keys))]
+		readCount := f.store.readCount
+		f.applyEdits([]Edit{{Key: key, Value: generateValue(random)}})
+		require.LessOrEqual(t, f.store.readCount-readCount, 1, "round %d", round)
+		if f.evictNodes(targetBytes, f.store); round%200 == 0 {
+			f.flushTree()
+		}
+	}
+	require.NotZero(t, f.tree.pendingDeltaBytes)
+	f.checkContents()
+}
+
+// The leaves are evicted between the lookups and Apply, which loads them one stage at a time.
+func TestPathsSurviveEviction(t *testing.T) {
+	keys := generateSequentialKeys(4000)
+	random, f := newRandom(1), newFixture(t, nil)
+	for range 150 {
+		edits := generateEdits(random, keys, 1000, 0.4)
+		for index := range edits {
+			lookups := []Lookup{{Key: edits[index].Key}}
+			require.NoError(t, f.tree.GetBatch(lookups))
+			edits[index].Path = lookups[0].Path
+		}
+		require.True(t, slices.IsSortedFunc(edits, func(first, second Edit) int { return cmp.Compare(first.Path.Rank(), second.Path.Rank()) }))
+		f.evictNodes(f.tree.MemoryBytes()>>random.IntN(6), f.store)
+		f.applyEdits(edits)
+		f.checkContents()
+	}
+}
+
+func TestArenaShrinksWithTheTree(t *testing.T) {
+	keys := generateSequentialKeys(40000)
+	f := newFixture(t, keys)
+	f.flushTree()
+	for targetBytes := f.tree.MemoryBytes(); targetBytes > 0; targetBytes = targetBytes/3*2 - 1000 {
+		f.applyEdits(generateEdits(newRandom(uint64(targetBytes)), keys, 200, 0.2))
+		f.evictNodes(targetBytes, f.store)
+		require.LessOrEqual(t, f.tree.arena.ReservedBytes(), targetBytes/4*5+300<<10)
+	}
 	f.checkContents()
 }
 

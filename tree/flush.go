@@ -85,7 +85,9 @@ func (f *flusher) flushSubtree(parent step) error {
 	if node == nil || !node.isDirty {
 		return nil
 	}
-	f.tree.prefetchDirtyChildren(node)
+	if node.level > 0 {
+		f.tree.prefetchDirtyChildren(node)
+	}
 	for index := range node.getChildren() {
 		if err := f.flushSubtree(step{node, index}); err != nil {
 			return err
@@ -99,9 +101,6 @@ func (f *flusher) flushSubtree(parent step) error {
 	parent.node.markChanged(parent.index)
 	node.isDirty = false
 	f.tree.dirtyBytes -= node.estimateEncodedSize()
-	if node.isPendingDelta {
-		f.tree.removeChild(parent)
-	}
 	return nil
 }
 

@@ -19,6 +19,7 @@ import (
 //	            leaf      internal
 //	base        32        32        a baseLink
 //	prefix      32        32        the start of the prefix that all keys share
+//	deltaMask   0         8         bit i: child i is a pending delta
 //	children    0         4n        the block of each loaded child, or 0, which implies that it is clean
 //	heads       4n        8n        the key bytes after the shared prefix, as integers with the same order
 //	offsets     4n + 4    4n + 4    the offset of each key in keys, and their total length
@@ -38,7 +39,7 @@ type Node struct {
 	hasKeysHash   bool  // the image contains the keys hash
 	hasPriorities bool
 	isDirty       bool // differs from storage; implies that the parent is dirty
-	// isPendingDelta marks an evicted dirty leaf: count is 0, and its unwritten delta record follows the header.
+	// isPendingDelta marks an evicted leaf that differs from its base: count is 0, and its delta record follows the header.
 	isPendingDelta bool
 	staleMask      uint64 // bit i: the hash of child i is outdated; implies the same bit for this node in its parent
 	block          arena.Block
@@ -50,7 +51,8 @@ const (
 	headerBytes       = int(unsafe.Sizeof(Node{}))
 	prefixOffset      = headerBytes + int(unsafe.Sizeof(baseLink{}))
 	inlinePrefixBytes = 32
-	childrenOffset    = prefixOffset + inlinePrefixBytes
+	prefixEnd         = prefixOffset + inlinePrefixBytes
+	childrenOffset    = prefixEnd + 8
 
 	leafMetadataBytes, internalMetadataBytes = 13, 8
 	keysHashOffset                           = 2                         // within the image
@@ -81,6 +83,9 @@ func (n *Node) getInlinePrefix() *[inlinePrefixBytes]byte {
 	return (*[inlinePrefixBytes]byte)(unsafe.Add(unsafe.Pointer(n), prefixOffset))
 }
 
+// getDeltaMask requires an internal node.
+func (n *Node) getDeltaMask() *uint64 { return (*uint64)(unsafe.Add(unsafe.Pointer(n), prefixEnd)) }
+
 // getChildren returns nil for a leaf.
 func (n *Node) getChildren() []arena.Block {
 	if n.level == 0 {
@@ -89,7 +94,7 @@ func (n *Node) getChildren() []arena.Block {
 	return getSection[arena.Block](n, childrenOffset, n.getLength())
 }
 
-func (n *Node) getLeafHeads() []uint32 { return getSection[uint32](n, childrenOffset, n.getLength()) }
+func (n *Node) getLeafHeads() []uint32 { return getSection[uint32](n, prefixEnd, n.getLength()) }
 
 func (n *Node) getInternalHeads() []uint64 {
 	return getSection[uint64](n, int(n.offsetsOffset)-8*n.getLength(), n.getLength())
@@ -135,9 +140,9 @@ func (n *Node) getKeys() []byte {
 
 // computeHeader returns the header of a node with count keys of keyBytes in total.
 func computeHeader(level uint8, count, keyBytes int) Node {
-	offsetsOffset := childrenOffset + 4*count
+	offsetsOffset := prefixEnd + 4*count
 	if level > 0 {
-		offsetsOffset = (offsetsOffset+7)&^7 + 8*count
+		offsetsOffset = (childrenOffset+4*count+7)&^7 + 8*count
 	}
 	imageOffset := offsetsOffset + 4 + (4+4+getMetadataBytes(level))*count
 	size := imageOffset + imageHeaderBytes + (HashSize+keyLengthBytes)*count + keyBytes

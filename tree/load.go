@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -51,8 +52,8 @@ func (t *Tree) loadRoot() (*Node, error) {
 }
 
 func (t *Tree) loadChild(parent step) (*Node, error) {
-	if child := t.getChild(parent); child != nil && !child.isPendingDelta {
-		return child, nil
+	if !parent.needsLoad() {
+		return t.getChild(parent), nil
 	}
 	deferred := deferredLookupsPool.Get().(*deferredLookups)
 	defer deferred.releaseToPool()
@@ -74,8 +75,8 @@ func (t *Tree) loadChildren(loads []nodeLoad) error {
 			if !previous.isPendingDelta {
 				continue
 			}
+			load.child.isDirty = previous.isDirty
 			t.removeChild(load.step)
-			load.child.isDirty = true
 		}
 		child := cloneNode(t, load.child)
 		load.setChild(child)
@@ -90,6 +91,11 @@ func (t *Tree) readChildren(loads []nodeLoad) error {
 		l := loaderPool.Get().(*loader)
 		defer loaderPool.Put(l)
 		l.forgetBase()
+		if prefetcher, canPrefetch := records.(RecordPrefetcher); canPrefetch && end-start > 1 {
+			for index := range loads[start:end] {
+				prefetcher.PrefetchRecord(t.getFirstLocator(loads[start+index].step))
+			}
+		}
 		for batch := range slices.Chunk(loads[start:end], maxVerifiedNodes) {
 			for index := range batch {
 				if err := l.decodeChild(records, &batch[index], t.getChild(batch[index].step)); err != nil {
@@ -102,6 +108,15 @@ func (t *Tree) readChildren(loads []nodeLoad) error {
 		}
 		return nil
 	})
+}
+
+// getFirstLocator returns the first record that loading the child of parent reads. For a pending delta it is the only one.
+func (t *Tree) getFirstLocator(parent step) Locator {
+	if !parent.hasPendingDelta() {
+		return parent.node.getLocator(parent.index)
+	}
+	base, _ := binary.Uvarint(t.getChild(parent).getPendingDelta()[encodingHeaderBytes:])
+	return Locator(base)
 }
 
 func (l *nodeLoad) wrapError(err error) error {

@@ -94,7 +94,10 @@ func (n *Node) MemorySize() int { return int(n.capacity) }
 func startNode(allocator nodeAllocator, level uint8, count, keyBytes int) *Node {
 	node := allocator.allocateNode(computeHeader(level, count, keyBytes))
 	*node.getBase(), node.getOffsets()[0] = baseLink{}, 0
-	clear(node.getChildren())
+	if level > 0 {
+		*node.getDeltaMask() = 0
+		clear(node.getChildren())
+	}
 	return node
 }
 
@@ -120,6 +123,7 @@ func (n *Node) copyEntries(index int, source *Node, start, end int) {
 	if n.level > 0 {
 		copy(n.getChildren()[index:], source.getChildren()[start:end])
 		n.staleMask |= source.staleMask & getLowMask(end) >> start << index
+		*n.getDeltaMask() |= *source.getDeltaMask() & getLowMask(end) >> start << index
 	}
 }
 

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
@@ -62,33 +63,18 @@ func prefetchSplice(path []step) {
 	}
 }
 
-// prefetchNeighbors prefetches the parent and the siblings of the leaf of path, which rechunking it reads.
-func (t *Tree) prefetchNeighbors(path []step) {
-	if len(path) == 1 {
-		return
-	}
-	leaf, parent := path[len(path)-1], path[len(path)-2]
-	prefetchBytes(parent.node.getBytes())
-	if parent.index > 0 && leaf.index < boundaryRadius {
-		prefetch.ReadFrom(t.getChild(step{parent.node, parent.index - 1}), wholeNodeBytes)
-	}
-	if parent.index+1 < parent.node.getLength() {
-		prefetch.ReadFrom(t.getChild(step{parent.node, parent.index + 1}), wholeNodeBytes)
-	}
-}
-
-// prefetchHeaders prefetches the header of each loaded child of parent.
-func (t *Tree) prefetchHeaders(parent *Node) {
+// prefetchChildren prefetches the start of each loaded child of parent whose bit is in mask.
+func (t *Tree) prefetchChildren(parent *Node, mask uint64, byteCount uintptr) {
 	var children nodeList
-	for index := range parent.getChildren() {
-		children.addNode(t.getChild(step{parent, index}))
+	for mask &= getLowMask(len(parent.getChildren())); mask != 0; mask &= mask - 1 {
+		children.addNode(t.getChild(step{parent, bits.TrailingZeros64(mask)}))
 	}
-	children.prefetchNodes(cacheLineBytes)
+	children.prefetchNodes(byteCount)
 }
 
 // prefetchDirtyChildren prefetches what writing the children of parent reads.
 func (t *Tree) prefetchDirtyChildren(parent *Node) {
-	t.prefetchHeaders(parent)
+	t.prefetchChildren(parent, math.MaxUint64, cacheLineBytes)
 	for index := range parent.getChildren() {
 		switch child := t.getChild(step{parent, index}); {
 		case child == nil || !child.isDirty:

@@ -141,7 +141,7 @@ func (t *Tree) collapseRoot() error {
 		}
 		value := root.getValue(0)
 		t.anchor.setValue(0, &value)
-		t.anchor.getChildren()[0], t.anchor.staleMask = root.getChildren()[0], root.staleMask
+		t.anchor.getChildren()[0], *t.anchor.getDeltaMask(), t.anchor.staleMask = root.getChildren()[0], *root.getDeltaMask(), root.staleMask
 		t.freeNode(root)
 	}
 }

@@ -294,6 +294,9 @@ func (f *fixture) countLoadedBytes(counts *Tree, parent step) (memoryBytes int) 
 	if node == nil {
 		return 0
 	}
+	if parent.hasPendingDelta() != node.isPendingDelta {
+		f.Fatalf("entry %d on level %d: the delta mask differs from the child", parent.index, parent.node.level)
+	}
 	counts.countNode(node, +1)
 	for index := range node.getChildren() {
 		memoryBytes += f.countLoadedBytes(counts, step{node, index})

@@ -37,7 +37,18 @@ type step struct {
 
 func (s step) getChildBlock() arena.Block { return s.node.getChildren()[s.index] }
 
-func (s step) setChild(child *Node) { s.node.getChildren()[s.index] = child.block }
+func (s step) setChild(child *Node) {
+	s.node.getChildren()[s.index] = child.block
+	if *s.node.getDeltaMask() &^= 1 << s.index; child.isPendingDelta {
+		*s.node.getDeltaMask() |= 1 << s.index
+	}
+}
+
+// hasPendingDelta does not read the child.
+func (s step) hasPendingDelta() bool { return *s.node.getDeltaMask()>>s.index&1 != 0 }
+
+// needsLoad reports whether the child is absent or a pending delta, and does not read it.
+func (s step) needsLoad() bool { return s.getChildBlock() == 0 || s.hasPendingDelta() }
 
 // getChild returns nil if the child is not loaded.
 func (t *Tree) getChild(parent step) *Node {
@@ -116,7 +127,7 @@ func (t *Tree) freeNode(node *Node) {
 // removeChild frees a node without loaded children.
 func (t *Tree) removeChild(parent step) {
 	t.freeNode(t.getChild(parent))
-	parent.node.getChildren()[parent.index] = 0
+	parent.setChild(&Node{})
 }
 
 func (t *Tree) markDirty(node *Node) {

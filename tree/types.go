@@ -49,6 +49,11 @@ type RecordReader interface {
 	ReadRecord(locator Locator) ([]byte, error)
 }
 
+// RecordPrefetcher is a RecordReader that can overlap its reads. A Tree announces the records of a batch before it reads the first.
+type RecordPrefetcher interface {
+	PrefetchRecord(locator Locator)
+}
+
 // RecordSource is the storage of a Tree.
 type RecordSource interface {
 	// ReadRecords calls read for ranges that cover the indexes from 0 to nodeCount, and returns an

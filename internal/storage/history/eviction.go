@@ -10,7 +10,7 @@ const (
 	maxEvictionStepBytes = 2 << 20
 )
 
-// maxUnreportedTreeBytes bounds the nodes that lookups load between two checks of the tree budget.
+// maxUnreportedTreeBytes, or 1/32 of a larger tree, bounds the nodes that lookups load between two checks of the tree budget.
 var maxUnreportedTreeBytes = failpoint.SelectLimit[int64](256<<10, 8<<10)
 
 // limitTreeMemory reports the tree's size to the environment, and evicts nodes if the trees exceed
@@ -31,7 +31,7 @@ func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
 	targetBytes := max(trees.shareBytes-trees.shareBytes/64, min(previousBytes, s.treeBytes)-maxEvictionStepBytes)
 	err := s.tree.Evict(int(targetBytes), writer)
 	s.reportTreeBytes()
-	s.unevictableBytes = 0
+	s.unevictableBytes, s.hasEvictedNodes = 0, true
 	if s.treeBytes > targetBytes {
 		s.unevictableBytes = s.treeBytes
 	}
@@ -40,7 +40,8 @@ func (s *Store) limitTreeMemory(writer tree.NodeWriter) error {
 
 // checkTreeGrowth limits the nodes that lookups load without a publish. It requires s.mutex.
 func (s *Store) checkTreeGrowth() error {
-	if s.loader.isNonblocking || int64(s.tree.MemoryBytes()) <= s.treeBytes+maxUnreportedTreeBytes {
+	// The next publish evicts better, because it can write nodes and needs none of the leaves.
+	if s.loader.isNonblocking || int64(s.tree.MemoryBytes()) <= s.treeBytes+max(maxUnreportedTreeBytes, s.treeBytes/32) {
 		return nil
 	}
 	return s.limitTreeMemory(nil)

@@ -38,6 +38,9 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 	}
 	readPart := func(start, end int) error {
 		return l.store.read(func(r *reader) error {
+			if l.store.hasEvictedNodes {
+				return read(prefetchingReader{r}, start, end)
+			}
 			// A checkpoint's nodes are adjacent, and writes soon load most of them if the tree is small.
 			r.blocks.PrefetchReadCount = 1 + int(min(r.view.active.KeyCount/keysPerPrefetchRead, maxPrefetchReadCount))
 			return read(r, start, end)
@@ -46,6 +49,8 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 	slots, partCount := l.store.environment.readSlots, min(nodeCount/minNodesPerGoroutine, maxReadGoroutines)
 	if nodeCount > maxLockedLookups {
 		slots, partCount = l.store.environment.replaySlots, min(nodeCount/minNodesPerGoroutine, maxReplayGoroutines/2)
+	} else if l.store.hasEvictedNodes {
+		partCount = 1 // The prefetches keep the device busy.
 	}
 	if partCount <= 1 {
 		return readPart(0, nodeCount)
@@ -55,6 +60,17 @@ func (l *nodeLoader) ReadRecords(nodeCount int, read func(records tree.RecordRea
 		errs[index] = readPart(index*nodeCount/partCount, (index+1)*nodeCount/partCount)
 	})
 	return cmp.Or(errs[:]...)
+}
+
+// typicalRecordBytes holds most full records of leaves.
+const typicalRecordBytes = 1280
+
+// prefetchingReader reads the scattered leaves of a tree that exceeds its budget, which are unlikely to be in the page cache either.
+type prefetchingReader struct{ *reader }
+
+// PrefetchRecord implements tree.RecordPrefetcher.
+func (r prefetchingReader) PrefetchRecord(locator tree.Locator) {
+	r.prefetchRecord(locator, typicalRecordBytes)
 }
 
 // ReadRecord implements tree.RecordReader for Get.

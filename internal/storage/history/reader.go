@@ -103,6 +103,14 @@ func (r *reader) readRecord(locator tree.Locator, destination []byte) error {
 	return source.Read(destination)
 }
 
+// prefetchRecord has the kernel start to read a record, if it is in a file.
+func (r *reader) prefetchRecord(locator tree.Locator, size int) {
+	number, _ := splitLocator(locator)
+	if index := r.view.findFileIndex(number); index < len(r.view.files) {
+		r.blocks.Prefetch(r.view.files[index].File, uint64(locator), size)
+	}
+}
+
 // locateRecord requires a record of a durable segment.
 func (r *reader) locateRecord(locator tree.Locator) (segment.Location, error) {
 	number, _ := splitLocator(locator)

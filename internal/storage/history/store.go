@@ -55,6 +55,7 @@ type Store struct {
 	loader           nodeLoader
 	treeBytes        int64 // as last reported to the environment
 	unevictableBytes int64 // treeBytes after an eviction that missed its target, or 0
+	hasEvictedNodes  bool
 	err              error // once set, the tree is unusable
 
 	// viewMutex is never held during I/O.

@@ -57,10 +57,7 @@ func (b *valueBatch) add(r *reader, key []byte, value valueRef) {
 // prefetchValues starts the reads of the values in segment files, so that those that miss the page cache overlap.
 func (b *valueBatch) prefetchValues(r *reader) {
 	for _, read := range b.fileReads {
-		number, _ := splitLocator(read.locator)
-		if index := r.view.findFileIndex(number); index < len(r.view.files) {
-			r.blocks.Prefetch(r.view.files[index].File, uint64(read.locator), read.size)
-		}
+		r.prefetchRecord(read.locator, read.size)
 	}
 }
 
