@@ -55,7 +55,7 @@ func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err 
 	case node == nil:
 		return false, nil
 	case parent.hasPendingDelta():
-		if e.hasExcessInternalNodes() || e.getSpareDeltaBytes() < 0 {
+		if e.dropsDeltas() {
 			err = e.dropChild(parent)
 		}
 		return false, err
@@ -72,6 +72,11 @@ func (e *evictor) visitChild(parent step, startKey []byte) (isStopped bool, err 
 		start = node.searchKey(startKey)
 	}
 	for index := start; index < node.getLength(); index++ {
+		// Most children of a tree far beyond its budget need no visit.
+		if child := (step{node, index}); child.getChildBlock() == 0 || child.hasPendingDelta() && !e.dropsDeltas() {
+			startKey = nil
+			continue
+		}
 		if node.level == 1 && t.MemoryBytes() <= e.targetBytes {
 			t.evictionKey = append(t.evictionKey[:0], node.getKey(index)...)
 			return true, nil
@@ -93,6 +98,8 @@ func (e *evictor) hasExcessInternalNodes() bool { return 4*e.tree.internalBytes 
 func (e *evictor) getMaxDeltaBytes() int { return (e.targetBytes - e.tree.internalBytes) / 4 * 3 }
 
 func (e *evictor) getSpareDeltaBytes() int { return e.getMaxDeltaBytes() - e.tree.pendingDeltaBytes }
+
+func (e *evictor) dropsDeltas() bool { return e.hasExcessInternalNodes() || e.getSpareDeltaBytes() < 0 }
 
 // keepsDelta reports whether leaf should become a pending delta. Within the last quarter of their memory, the number of changes
 // that qualifies falls to none, so it settles where each leaf has room for its delta.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -87,6 +88,12 @@ func (t *Tree) loadChildren(loads []nodeLoad) error {
 
 // readChildren sets the child of each load to a verified node, and does not modify the tree.
 func (t *Tree) readChildren(loads []nodeLoad) error {
+	for index := range loads[:min(len(loads), maxVerifiedNodes)] {
+		parent := loads[index].step
+		parent.node.prefetchValue(parent.index)
+		parent.node.prefetchKeys()
+		prefetch.ReadFrom(t.getChild(parent), typicalDeltaBytes)
+	}
 	return t.source.ReadRecords(len(loads), func(records RecordReader, start, end int) error {
 		l := loaderPool.Get().(*loader)
 		defer loaderPool.Put(l)

@@ -21,6 +21,7 @@ const (
 	childrenBytes = 4 * cacheLineBytes
 	// leafSearchBytes and internalSearchBytes cover what searchHeads reads, and the offsets or the children.
 	leafSearchBytes, internalSearchBytes = 6 * cacheLineBytes, 8 * cacheLineBytes
+	typicalDeltaBytes                    = 3 * cacheLineBytes
 	wholeNodeBytes                       = 32 * cacheLineBytes
 )
 

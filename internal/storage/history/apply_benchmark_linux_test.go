@@ -84,12 +84,52 @@ func (w *datasetWriter) drawWrites(writes []Write) {
 	}
 }
 
-func (w *datasetWriter) dropCachedSegments() {
+func (w *datasetWriter) evictSegmentFiles() {
 	for _, file := range w.store.view.Load().files {
 		if handle, err := os.Open(file.GetPath()); err == nil { // A compaction may have deleted it.
 			require.NoError(w.t, unix.Fadvise(int(handle.Fd()), 0, 0, unix.FADV_DONTNEED))
 			require.NoError(w.t, handle.Close())
 		}
+	}
+}
+
+// BenchmarkRestart opens a real-size store whose last checkpoint is 100,000 writes old. Give -benchtime a count, such as 3x.
+func BenchmarkRestart(b *testing.B) {
+	const writeCount = 100_000
+	goheap.AdviseHugePages(3 << 30)
+	environment, writes := newTestEnvironment(b, Config{}, defaultPolicy), make([]Write, 200)
+	w := newDatasetWriters(b, environment, 1, dataset.ShardRecordCount, 0.5)[0]
+	w.loadRecords()
+	// Checkpoints of a few writes each scatter the leaves over the files.
+	for range 8 {
+		for range writeCount / len(writes) {
+			w.drawWrites(writes)
+			w.stageWrites(writes)
+			w.publish()
+		}
+		w.store.interval.checkpoint.isFinished = true
+		w.finishMerges()
+	}
+	for range writeCount / len(writes) {
+		w.drawWrites(writes)
+		w.stageWrites(writes)
+		w.publish()
+	}
+	w.finishMerges()
+	for _, cache := range []string{"cached", "uncached"} {
+		b.Run(cache, func(b *testing.B) {
+			pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", cache)))
+			startTime := measureProcessTime(b)
+			for b.Loop() {
+				if cache == "uncached" {
+					evictFiles(b, w.store)
+				}
+				require.NoError(b, w.store.Close())
+				w.workload = newWorkload(w.t, environment, w.store.directory, 0)
+			}
+			b.ReportMetric(float64(measureProcessTime(b)-startTime)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(w.store.interval.changeCount), "changes/op")
+		})
 	}
 }
 
@@ -128,7 +168,7 @@ func measureApply(b *testing.B, writers []*datasetWriter, shape applyShape) {
 		pprof.SetGoroutineLabels(b.Context())
 		if usage.addUsage(b, +1); isPublishPoint {
 			if w.flushIfDue(); shape.isUncached {
-				w.dropCachedSegments()
+				w.evictSegmentFiles()
 			}
 		}
 	}

@@ -112,18 +112,9 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	return nil
 }
 
-// replayEdits looks the keys up first, because a batch of lookups reads its leaves in parallel.
 func (s *Store) replayEdits(edits []tree.Edit) error {
-	lookups := make([]tree.Lookup, min(len(edits), replayLookupCount))
 	for batch := range slices.Chunk(edits, replayLookupCount) {
 		for index := range batch {
-			lookups[index].Key = batch[index].Key
-		}
-		if err := s.tree.GetBatch(lookups[:len(batch)]); err != nil {
-			return err
-		}
-		for index := range batch {
-			batch[index].Path = lookups[index].Path
 			if batch[index].Delete {
 				s.interval.deleteCount++
 			}
