@@ -166,8 +166,9 @@ func (s *Store) prepareKeys(p *preparer, writes []Write, isFirstBatch bool) erro
 	area.prefetchSpace(writes)
 	lookups := slices.Grow(p.lookups[:0], len(writes))
 	for index := range writes {
-		write, isNew := &writes[index], false
-		if write.keyIndex, isNew = area.keys.insertHashed(write.Key, p.keyHashes[index]); isNew {
+		write := &writes[index]
+		keyIndex, isNew := area.keys.insertHashed(write.Key, p.keyHashes[index])
+		if write.keyIndex = keyIndex; isNew {
 			lookups = lookups[:len(lookups)+1]
 			lookups[len(lookups)-1].Key = write.Key
 		} else if int(write.keyIndex) < len(area.writes) {
