@@ -1,12 +1,12 @@
 package frame
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"net"
+	"os"
 )
-
-// tlsRecordBytes is the most that one read of TLS returns.
-const tlsRecordBytes = 16 << 10
 
 // readerState says what a reader's next byte is.
 type readerState int
@@ -39,8 +39,7 @@ type reader struct {
 	http2       []byte
 	http2Offset int
 	err         error
-	// ownBuffer is for a transport whose Read holds the buffer while it waits.
-	ownBuffer []byte
+	firstByte   [1]byte
 }
 
 func (r *reader) readHTTP2(buffer []byte) (int, error) {
@@ -60,23 +59,33 @@ func (r *reader) readHTTP2(buffer []byte) (int, error) {
 }
 
 func (r *reader) readTransport() error {
+	data, readErr := r.readBatch()
+	defer releaseBuffer(data)
+	return cmp.Or(r.parseBytes(data), readErr)
+}
+
+// readBatch returns the bytes of one read of the socket in a pooled buffer. It holds no buffer while it waits.
+func (r *reader) readBatch() ([]byte, error) {
 	c := r.connection
-	if c.socket.descriptor != nil && c.Conn == net.Conn(c.socket) {
-		data, err := c.socket.descriptor.readWhenReady()
-		if err != nil {
-			return err
-		}
-		defer releaseBuffer(data)
-		return r.parseBytes(data)
+	if c.Conn == net.Conn(c.socket) && c.socket.descriptor != nil {
+		return c.socket.descriptor.readWhenReady()
 	}
-	if r.ownBuffer == nil {
-		r.ownBuffer = make([]byte, tlsRecordBytes)
+	// TLS may have bytes already, and returns at most one record per call.
+	byteCount, err := c.Conn.Read(r.firstByte[:])
+	if byteCount == 0 {
+		return nil, err
 	}
-	byteCount, readErr := c.Conn.Read(r.ownBuffer)
-	if err := r.parseBytes(r.ownBuffer[:byteCount]); err != nil {
-		return err
+	data := append(takeBuffer(), r.firstByte[0])
+	c.socket.isReadHeld.Store(true)
+	defer c.socket.isReadHeld.Store(false)
+	for err == nil && len(data) < cap(data) {
+		byteCount, err = c.Conn.Read(data[len(data):cap(data)])
+		data = data[:len(data)+byteCount]
 	}
-	return readErr
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil // A real timeout recurs.
+	}
+	return data, err
 }
 
 func (r *reader) parseBytes(data []byte) (err error) {

@@ -3,12 +3,17 @@ package frame
 import (
 	"errors"
 	"net"
+	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
-// maxBacklogBytes is reached only by the answers to a peer that sends and never reads.
-const maxBacklogBytes = 1 << 20
+const (
+	// maxBacklogBytes is reached only by the answers to a peer that sends and never reads.
+	maxBacklogBytes = 1 << 20
+	ownBufferBytes  = 32 << 10
+)
 
 var errBacklogFull = errors.New("the peer does not read the answers to its control frames")
 
@@ -18,6 +23,14 @@ type socket struct {
 	net.Conn
 	// descriptor is nil unless Conn is a TCP socket of the operating system.
 	descriptor *descriptor
+
+	// isReadHeld makes Read time out instead of reading the socket, which leaves TLS intact.
+	isReadHeld atomic.Bool
+	// input is the result of the last read of the socket, of which Read has returned inputOffset bytes. TLS serializes its reads.
+	input       []byte
+	inputOffset int
+	// ownBuffer is for a Conn without a descriptor, whose Read holds the buffer while it waits.
+	ownBuffer []byte
 
 	mutex       sync.Mutex // Guards the fields below.
 	backlog     []byte
@@ -32,6 +45,39 @@ func (s *socket) SyscallConn() (syscall.RawConn, error) {
 		return inner.SyscallConn()
 	}
 	return nil, errors.ErrUnsupported
+}
+
+// Read reads ahead, so that all the TLS records that have arrived take one system call.
+func (s *socket) Read(buffer []byte) (int, error) {
+	if s.input == nil {
+		if s.isReadHeld.Load() {
+			return 0, os.ErrDeadlineExceeded
+		}
+		var err error
+		if s.input, err = s.readInput(); s.input == nil {
+			return 0, err
+		}
+	}
+	byteCount := copy(buffer, s.input[s.inputOffset:])
+	if s.inputOffset += byteCount; s.inputOffset == len(s.input) {
+		releaseBuffer(s.input)
+		s.input, s.inputOffset = nil, 0
+	}
+	return byteCount, nil
+}
+
+func (s *socket) readInput() ([]byte, error) {
+	if s.descriptor != nil {
+		return s.descriptor.readWhenReady()
+	}
+	if s.ownBuffer == nil {
+		s.ownBuffer = make([]byte, ownBufferBytes)
+	}
+	byteCount, err := s.Conn.Read(s.ownBuffer)
+	if byteCount == 0 {
+		return nil, err
+	}
+	return s.ownBuffer[:byteCount], nil // An error recurs.
 }
 
 func (s *socket) Write(data []byte) (int, error) {
