@@ -52,6 +52,15 @@ Three details were not obvious:
 One run with frames missed the apply p99, at 1,016 ms. **The wrong guess was that gRPC's writer was the cost.** Of its 24 s, 20 were the system call, which remained.
 In the load, `RecvMsg` lost what the reads had gained: it allocated each doorbell frame, where gRPC had pooled them. `ReceiveEach` does not.
 
+`BenchmarkFanOut`, CPU µs of both ends per message, three alternating runs:
+
+| Change | Message | Before | After |
+|---|---|--:|--:|
+| TLS reads ahead, and all its records are parsed at once. A message of two records had been allocated and copied | 25 KB, TLS | 70, 64, 68 | 49, 53, 51 |
+| A large message goes to the kernel from the sender's memory, in up to 8 frames per `sendmsg` | 200 KB | 170, 175, 168 | 137, 142, 132 |
+| Rejected: writes of 256 KiB instead of 64. It gains as much, but each stalled socket would hold that much outside the budget | 200 KB | 170, 175, 168 | 139, 142, 120 |
+| Rejected: reads of 256 KiB, within noise | 200 KB | 137, 142, 132 | 127, 140, 118 |
+
 ## Polling
 
 An epoll loop gains 3 to 6 µs per received message, but only after the socket has left the runtime's poller. Beside it, the loop is worse than goroutines, because each packet then wakes two threads.

@@ -46,21 +46,39 @@ func newUnsentMessage(parts [][]byte) unsentMessage {
 	return m
 }
 
-// moveBytes appends the next byteCount bytes of m to output.
-func (m *unsentMessage) moveBytes(output []byte, byteCount int) []byte {
-	sizeCount := min(m.sizeCount, byteCount)
-	output = append(output, m.size[sizeBytes-m.sizeCount:][:sizeCount]...)
-	m.sizeCount, m.byteCount = m.sizeCount-sizeCount, m.byteCount-byteCount
-	for byteCount -= sizeCount; byteCount > 0; {
-		piece := m.parts[0][m.offset:]
-		if len(piece) > byteCount {
-			m.offset += byteCount
-			return append(output, piece[:byteCount]...)
-		}
-		output, byteCount = append(output, piece...), byteCount-len(piece)
+// moveSize appends up to maxBytes of the rest of size to output, and returns what is left of maxBytes.
+func (m *unsentMessage) moveSize(output []byte, maxBytes int) (_ []byte, leftBytes int) {
+	byteCount := min(m.sizeCount, maxBytes)
+	output = append(output, m.size[sizeBytes-m.sizeCount:][:byteCount]...)
+	m.sizeCount, m.byteCount = m.sizeCount-byteCount, m.byteCount-byteCount
+	return output, maxBytes - byteCount
+}
+
+// takePiece returns up to maxBytes of the next part.
+func (m *unsentMessage) takePiece(maxBytes int) []byte {
+	piece := m.parts[0][m.offset:]
+	if len(piece) > maxBytes {
+		piece, m.offset = piece[:maxBytes], m.offset+maxBytes
+	} else {
 		m.parts, m.offset = m.parts[1:], 0
 	}
+	m.byteCount -= len(piece)
+	return piece
+}
+
+// moveBytes appends the next byteCount bytes of m to output.
+func (m *unsentMessage) moveBytes(output []byte, byteCount int) []byte {
+	for output, byteCount = m.moveSize(output, byteCount); byteCount > 0; {
+		piece := m.takePiece(byteCount)
+		output, byteCount = append(output, piece...), byteCount-len(piece)
+	}
 	return output
+}
+
+func (m *unsentMessage) skipBytes(byteCount int) {
+	for _, byteCount = m.moveSize(make([]byte, 0, sizeBytes), byteCount); byteCount > 0; {
+		byteCount -= len(m.takePiece(byteCount))
+	}
 }
 
 // appendData adds a Data frame with up to maxBytes of message. It requires writer.mutex.
@@ -82,10 +100,13 @@ func (c *Channel) sendAvailable(message *unsentMessage) error {
 		return &SizeError{message.byteCount - sizeBytes}
 	}
 	for message.byteCount > 0 && len(c.unsent) == 0 && c.sendCredit > 0 && !w.isBacklogged {
-		if len(w.output) < batchBytes {
-			c.appendData(message, batchBytes-len(w.output))
-		} else {
+		switch canGather := c.canGather(message); {
+		case canGather && w.output == nil:
+			c.writeGathered(message)
+		case canGather || len(w.output) >= batchBytes:
 			w.flushOutput()
+		default:
+			c.appendData(message, batchBytes-len(w.output))
 		}
 	}
 	return nil

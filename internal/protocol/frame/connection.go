@@ -54,6 +54,11 @@ func NewConnection(role Role, connection net.Conn, secure func(socket net.Conn) 
 	return c, nil
 }
 
+// isDirect reports whether the frames are the bytes of a descriptor.
+func (c *Connection) isDirect() bool {
+	return c.socket.descriptor != nil && c.Conn == net.Conn(c.socket)
+}
+
 // Read returns the bytes for gRPC. While there are none, it delivers those of the channels.
 func (c *Connection) Read(buffer []byte) (int, error) { return c.reader.readHTTP2(buffer) }
 

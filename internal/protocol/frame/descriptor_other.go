@@ -14,4 +14,6 @@ func openDescriptor(net.Conn) *descriptor { return nil }
 
 func (*descriptor) writeAvailable([]byte) (int, error) { return 0, errors.ErrUnsupported }
 
+func (*descriptor) writePieces([][]byte) (int, error) { return 0, errors.ErrUnsupported }
+
 func (*descriptor) readWhenReady() ([]byte, error) { return nil, errors.ErrUnsupported }

@@ -19,8 +19,10 @@ type descriptor struct {
 }
 
 type systemCall struct {
-	run       func(fileDescriptor uintptr) (isDone bool)
-	data      []byte
+	run  func(fileDescriptor uintptr) (isDone bool)
+	data []byte
+	// pieces, unless nil, replaces the data of a write.
+	pieces    [][]byte
 	byteCount int
 	err       error
 }
@@ -49,15 +51,29 @@ func (d *descriptor) convertError(operation string, err error) error {
 }
 
 func (d *descriptor) runWrite(fileDescriptor uintptr) bool {
-	d.write.byteCount, d.write.err = writeSocket(int(fileDescriptor), d.write.data)
+	if d.write.pieces != nil {
+		d.write.byteCount, d.write.err = writeSocketPieces(int(fileDescriptor), d.write.pieces)
+	} else {
+		d.write.byteCount, d.write.err = writeSocket(int(fileDescriptor), d.write.data)
+	}
 	return true
 }
 
 // writeAvailable writes as much of data as the kernel takes at once.
 func (d *descriptor) writeAvailable(data []byte) (int, error) {
 	d.write.data = data
+	return d.finishWrite()
+}
+
+// writePieces is writeAvailable for the concatenation of pieces.
+func (d *descriptor) writePieces(pieces [][]byte) (int, error) {
+	d.write.pieces = pieces
+	return d.finishWrite()
+}
+
+func (d *descriptor) finishWrite() (int, error) {
 	err := d.raw.Write(d.write.run)
-	d.write.data = nil
+	d.write.data, d.write.pieces = nil, nil
 	if err != nil || errors.Is(d.write.err, syscall.EAGAIN) {
 		return 0, err
 	}

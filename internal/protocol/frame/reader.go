@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"net"
 	"os"
 )
 
@@ -67,7 +66,7 @@ func (r *reader) readTransport() error {
 // readBatch returns the bytes of one read of the socket in a pooled buffer. It holds no buffer while it waits.
 func (r *reader) readBatch() ([]byte, error) {
 	c := r.connection
-	if c.Conn == net.Conn(c.socket) && c.socket.descriptor != nil {
+	if c.isDirect() {
 		return c.socket.descriptor.readWhenReady()
 	}
 	// TLS may have bytes already, and returns at most one record per call.

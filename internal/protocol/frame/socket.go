@@ -1,6 +1,7 @@
 package frame
 
 import (
+	"bytes"
 	"errors"
 	"net"
 	"os"
@@ -96,7 +97,8 @@ func (s *socket) writeLocked(data []byte) error {
 		if err != nil || writtenBytes == len(data) {
 			return err
 		}
-		data = data[writtenBytes:]
+		s.backlog = bytes.Clone(data[writtenBytes:]) // It may stay for long, and no Account has it.
+		return nil
 	}
 	if len(s.backlog) > maxBacklogBytes {
 		return errBacklogFull

@@ -13,6 +13,19 @@ func writeSocket(fileDescriptor int, data []byte) (int, error) {
 	return transferBytes(syscall.Write, fileDescriptor, data)
 }
 
+func writeSocketPieces(fileDescriptor int, pieces [][]byte) (totalBytes int, _ error) {
+	for _, piece := range pieces {
+		byteCount, err := writeSocket(fileDescriptor, piece)
+		if err != nil && totalBytes == 0 {
+			return 0, err
+		}
+		if totalBytes += byteCount; byteCount < len(piece) {
+			break
+		}
+	}
+	return totalBytes, nil
+}
+
 func readSocket(fileDescriptor int, buffer []byte) (int, error) {
 	return transferBytes(syscall.Read, fileDescriptor, buffer)
 }
