@@ -133,11 +133,7 @@ func (m *Machine) handleEvent(event Event, view View) Action {
 // setTimer schedules a campaign after baseTicks plus the delay of the replica's rank.
 func (m *Machine) setTimer(baseTicks int64, view View) {
 	m.elapsedTicks, m.timeoutTicks = 0, baseTicks
-	switch rank := view.GetRank(m.lastLeader); {
-	case rank <= 0:
-	case baseTicks == 0 && m.lastLeader == m.terminatedLeader && view.GetTick() < m.terminatedUntilTick:
-		m.timeoutTicks = rank * timing.TerminationRankDelayTicks
-	default:
+	if rank := view.GetRank(m.lastLeader); rank > 0 {
 		m.timeoutTicks += rank*timing.RankDelayTicks + m.random.Int64N(2)
 	}
 }

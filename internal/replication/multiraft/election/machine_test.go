@@ -11,14 +11,14 @@ import (
 
 type testReplica struct {
 	*Machine
-	tick, rank                          int64
+	tick                                int64
 	leader                              uint64
 	isNodeHeard, isImpaired, isDiskSlow bool
 }
 
 func (r *testReplica) GetTick() int64          { return r.tick }
 func (r *testReplica) GetLeader() uint64       { return r.leader }
-func (r *testReplica) GetRank(uint64) int64    { return r.rank }
+func (r *testReplica) GetRank(uint64) int64    { return 0 }
 func (r *testReplica) GetVoterCount() int64    { return 3 }
 func (r *testReplica) IsLeaderNodeHeard() bool { return r.isNodeHeard }
 func (r *testReplica) IsImpaired() bool        { return r.isImpaired }
@@ -54,12 +54,7 @@ func TestCampaignDelay(t *testing.T) {
 		"slow disk":          {func(r *testReplica) { r.isDiskSlow = true }, lastRankTicks},
 		"impaired":           {func(r *testReplica) { r.isImpaired = true }, timing.ElectionTimeoutTicks + timing.ImpairedDelayTicks},
 		"impaired, only log": {func(r *testReplica) { r.isImpaired = true; r.Step(ShorterLog{}, r) }, lastRankTicks},
-		"terminated leader, third rank": {func(r *testReplica) {
-			r.Step(LeaderTermination{}, r)
-			r.leader, r.rank = 0, 2
-			r.Step(LeaseEnd{}, r)
-		}, 2 * timing.TerminationRankDelayTicks},
-		"forced transfer": {func(r *testReplica) { r.Step(ForcedTransfer{true, timing.ProgressTicks}, r) }, timing.ProgressTicks},
+		"forced transfer":    {func(r *testReplica) { r.Step(ForcedTransfer{true, timing.ProgressTicks}, r) }, timing.ProgressTicks},
 	} {
 		r := newFollower()
 		test.prepare(r)

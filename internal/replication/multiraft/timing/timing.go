@@ -20,9 +20,6 @@ const (
 const (
 	// RankDelayTicks separates the followers' campaigns, so that votes do not split. Their timers differ by up to HeartbeatTicks.
 	RankDelayTicks = HeartbeatTicks + 1
-	// TerminationRankDelayTicks replaces it when the leader's process has ended, which all followers learn at once. Under load the
-	// first-ranked follower often lacks the last entry, and then the delay adds to the write gap.
-	TerminationRankDelayTicks = 1
 	// ElectionTimeoutTicks is the silence after which the first-ranked follower campaigns.
 	ElectionTimeoutTicks = LeaseTicks + RankDelayTicks
 	// BusyLeaderTimeoutTicks replaces it while the leader's node is heard in other groups.
