@@ -34,25 +34,34 @@ func appendValueRef(buffer []byte, value valueRef, number uint32) []byte {
 	return binary.LittleEndian.AppendUint16(buffer, value.fingerprint)
 }
 
-func decodeValueRef(decoder *wire.Decoder, number uint32) valueRef {
-	distance := decoder.ReadUvarint()
+func (d *entryDecoder) readValueRef(value *valueRef, number uint32) {
+	distance := d.readUvarint()
 	if distance == 0 {
-		return valueRef{}
+		*value = valueRef{}
+		return
 	}
-	offset, size, fingerprint := decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadFixed(2)
-	if distance > uint64(number) || offset > math.MaxUint32 || size > wire.MaxValueBytes || len(fingerprint) != 2 {
-		decoder.Fail()
-		return valueRef{}
+	offset, size := d.readUvarint(), d.readUvarint()
+	if distance > uint64(number) || offset > math.MaxUint32 || size > wire.MaxValueBytes || d.offset+2 > len(d.data) {
+		d.markFailed()
+		return
 	}
-	return valueRef{makeLocator(number+1-uint32(distance), int(offset)), uint32(size), binary.LittleEndian.Uint16(fingerprint), 0}
+	*value = valueRef{makeLocator(number+1-uint32(distance), int(offset)), uint32(size), binary.LittleEndian.Uint16(d.data[d.offset:]), 0}
+	d.offset += 2
 }
 
 func appendVersion(buffer []byte, v *version, number uint32) []byte {
 	return appendValueRef(append(binary.AppendUvarint(buffer, uint64(v.ordinal)), v.depth), v.value, number)
 }
 
-func decodeVersion(decoder *wire.Decoder, number uint32) version {
-	return version{ordinal: uint32(decoder.ReadUvarint()), depth: decoder.ReadUint8(), value: decodeValueRef(decoder, number)}
+func (d *entryDecoder) readVersion(v *version, number uint32) {
+	v.ordinal = uint32(d.readUvarint())
+	if !d.hasUnread() {
+		d.markFailed()
+		return
+	}
+	v.depth = d.data[d.offset]
+	d.offset++
+	d.readValueRef(&v.value, number)
 }
 
 // encodeChangeIndex passes each group to writeGroup, and returns the fences.
@@ -88,11 +97,12 @@ type indexSource struct {
 	number        uint32
 	start, end    uint32
 	keyRange      tree.Range
+	isInRange     bool // a key has reached the start of keyRange
 
 	fences    wire.Decoder // of the unread groups
 	unread    extent       // the unread groups
 	buffer    []byte
-	group     wire.Decoder // the unread entries of the current group
+	group     entryDecoder // the unread entries of the current group
 	lastKey   []byte       // of the current group
 	skipCount *int         // incremented for each entry that is decoded and not yielded
 
@@ -105,9 +115,9 @@ type indexSource struct {
 }
 
 func (s *indexSource) seek(keyRange tree.Range) {
-	s.keyRange = keyRange
+	s.keyRange, s.isInRange = keyRange, false
 	if bytes.Compare(s.lastKey, keyRange.Start) < 0 {
-		s.group, s.hasEntry = wire.Decoder{}, false
+		s.group, s.hasEntry = entryDecoder{}, false
 		s.skipGroups()
 		if s.prefetchRecord != nil && s.fences.Len() > 0 {
 			s.prefetchRecord(uint64(makeLocator(s.number, int(s.unread.Offset))))
@@ -138,13 +148,13 @@ func (s *indexSource) next(current *change) (bool, error) {
 			return false, nil
 		}
 		s.hasEntry = false
-		isInRange := bytes.Compare(s.key, s.keyRange.Start) >= 0
-		if isInRange && s.lastVersion.ordinal >= s.start {
+		s.isInRange = s.isInRange || bytes.Compare(s.key, s.keyRange.Start) >= 0
+		if s.isInRange && s.lastVersion.ordinal >= s.start {
 			if found, err := s.selectVersions(current); found || err != nil {
 				return found, err
 			}
 		}
-		if isInRange && skippedCount >= maxSkippedEntries {
+		if s.isInRange && skippedCount >= maxSkippedEntries {
 			*current = change{key: s.key, isPlaceholder: true}
 			return true, nil
 		}
@@ -153,18 +163,21 @@ func (s *indexSource) next(current *change) (bool, error) {
 }
 
 func (s *indexSource) decodeEntry() (found bool, err error) {
-	if s.group.Len() == 0 {
+	if !s.group.hasUnread() {
 		if found, err := s.loadGroup(); !found {
 			return false, err
 		}
 	}
-	sharedLength := s.group.ReadUvarint()
+	sharedLength := s.group.readUvarint()
 	if sharedLength > uint64(len(s.key)) {
 		return false, s.makeDecodeError()
 	}
-	s.key = append(s.key[:sharedLength], s.group.ReadBytes()...)
-	s.before, s.lastVersion, s.earlierVersions = decodeValueRef(&s.group, s.number), decodeVersion(&s.group, s.number), s.group.ReadBytes()
-	if s.group.Err() != nil {
+	group := &s.group
+	s.key = append(s.key[:sharedLength], group.readBytes(group.readUvarint())...)
+	group.readValueRef(&s.before, s.number)
+	group.readVersion(&s.lastVersion, s.number)
+	s.earlierVersions = group.readBytes(group.readUvarint())
+	if group.hasFailed() {
 		return false, s.makeDecodeError()
 	}
 	if value := &s.lastVersion.value; s.prefetchValue != nil {
@@ -190,7 +203,7 @@ func (s *indexSource) loadGroup() (found bool, err error) {
 	if err := s.readRecord(locator, s.buffer); err != nil {
 		return false, err
 	}
-	s.group, s.lastKey, s.key = wire.NewDecoder(s.buffer), lastKey, s.key[:0]
+	s.group, s.lastKey, s.key = entryDecoder{data: s.buffer}, lastKey, s.key[:0]
 	return true, nil
 }
 
@@ -198,9 +211,9 @@ func (s *indexSource) loadGroup() (found bool, err error) {
 func (s *indexSource) selectVersions(current *change) (found bool, err error) {
 	*current = change{key: s.key, transition: transition{before: s.before}}
 	if s.start > 0 || s.lastVersion.ordinal >= s.end {
-		decoder := wire.NewDecoder(s.earlierVersions)
-		for decoder.Len() > 0 {
-			earlier := decodeVersion(&decoder, s.number)
+		decoder := entryDecoder{data: s.earlierVersions}
+		for earlier := (version{}); decoder.hasUnread(); {
+			decoder.readVersion(&earlier, s.number)
 			if earlier.ordinal >= s.end {
 				break
 			}
@@ -210,7 +223,7 @@ func (s *indexSource) selectVersions(current *change) (found bool, err error) {
 				current.after, current.depth, found = earlier.value, earlier.depth, true
 			}
 		}
-		if decoder.Err() != nil {
+		if decoder.hasFailed() {
 			return false, s.makeDecodeError()
 		}
 	}

@@ -7,15 +7,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
-
-// writebackBytes is how much of a segment is passed to the disk at once. One fsync of a whole segment
-// would delay the log's fsyncs by 10 to 30 ms.
-const writebackBytes = 256 << 10
 
 const (
 	segmentSuffix   = ".segment"
@@ -34,11 +28,11 @@ type pendingFile struct {
 func (s *Store) createPendingFile(name string) (*pendingFile, error) {
 	filesystem := s.environment.config.FS
 	path := filesystem.PathJoin(s.directory, name)
-	handle, err := filesystem.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	handle, err := s.environment.createWritebackFile(path + temporarySuffix)
 	if err != nil {
 		return nil, err
 	}
-	return &pendingFile{s, path, segment.NewWriter(vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes}))}, nil
+	return &pendingFile{s, path, segment.NewWriter(handle)}, nil
 }
 
 func (f *pendingFile) discard() error {

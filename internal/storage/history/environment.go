@@ -82,6 +82,7 @@ type Environment struct {
 	flushTurn                                                         chan struct{}
 	nextFlushAt                                                       time.Time // belongs to the holder of flushTurn
 	flushSlots, compactionSlots, backlogSlots, readSlots, replaySlots chan struct{}
+	writebackSlots                                                    chan struct{}
 	footerTicker                                                      *time.Ticker
 	stop                                                              chan struct{}
 	maintenance                                                       sync.WaitGroup
@@ -179,6 +180,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		}),
 		blocks:          newBlockCache(config.MemoryBytes / 8),
 		flushTurn:       make(chan struct{}, 1),
+		writebackSlots:  make(chan struct{}, maxWritebackCount),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
 		backlogSlots:    make(chan struct{}, 2*compactionSlotCount),

@@ -2,8 +2,6 @@ package history
 
 import (
 	"math"
-
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // keyVersion is a key's state from the root with the given generation on.
@@ -126,14 +124,14 @@ type indexVersions struct {
 
 func (s *indexVersions) appendVersions(history *keyHistory, head *change) error {
 	history.startAt(head.before)
-	decoder := wire.NewDecoder(s.earlierVersions)
+	decoder := entryDecoder{data: s.earlierVersions}
 	for isLast := false; !isLast; {
 		next := s.lastVersion
-		isLast = decoder.Len() == 0
+		isLast = !decoder.hasUnread()
 		if !isLast {
-			next = decodeVersion(&decoder, s.number)
+			decoder.readVersion(&next, s.number)
 		}
-		if decoder.Err() != nil || int(next.ordinal) >= len(s.generations) {
+		if decoder.hasFailed() || int(next.ordinal) >= len(s.generations) {
 			return s.makeDecodeError()
 		}
 		if next.ordinal >= s.start && next.ordinal < s.end {

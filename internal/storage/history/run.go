@@ -152,15 +152,17 @@ func (d *entryDecoder) hasUnread() bool { return d.offset < len(d.data) }
 func (d *entryDecoder) markFailed()     { d.offset = len(d.data) + 1 }
 
 func (d *entryDecoder) readUvarint() (value uint64) {
-	for shift := 0; d.offset < len(d.data) && shift < 64; shift += 7 {
-		next := d.data[d.offset]
-		d.offset++
+	data, offset := d.data, d.offset
+	for shift := uint(0); uint(offset) < uint(len(data)) && shift < 64; shift += 7 {
+		next := data[offset]
+		offset++
 		value |= uint64(next&0x7f) << (shift & 63)
 		if next < 0x80 {
+			d.offset = offset
 			return value
 		}
 	}
-	d.markFailed()
+	d.offset = len(data) + 1
 	return 0
 }
 

@@ -8,8 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
@@ -32,11 +30,10 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 func (e *Environment) ImportFile(directory string, fileBytes int64, write func(io.Writer) error) error {
 	filesystem := e.config.FS
 	path := filesystem.PathJoin(directory, "import"+segmentSuffix+temporarySuffix)
-	handle, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	handle, err := e.createWritebackFile(path)
 	if err != nil {
 		return err
 	}
-	handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes})
 	output := &countingWriter{output: handle}
 	err = write(output)
 	if err == nil && output.byteCount != fileBytes {

@@ -157,7 +157,7 @@ func (s *Stream) writeExtent() {
 		w.previousNumber = number
 		number++
 	}
-	w.writeBytes(s.extent)
+	w.appendOutput(s.extent)
 	s.extent, s.lengths = s.extent[:0], s.lengths[:0]
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 )
 
+// writeBatchBytes is the size and alignment of the writes, for which the kernel then allocates whole large folios.
 const writeBatchBytes = 256 << 10
 
 // Writer writes one file. Its first error is retained and returned by Finish.
@@ -113,14 +115,23 @@ func (w *Writer) storeBlock(block []byte) {
 	w.table = binary.AppendUvarint(w.table, w.blockNumber-w.previousNumber)
 	w.table = binary.AppendUvarint(w.table, uint64(len(w.output)-start))
 	w.previousNumber = w.blockNumber
-	if len(w.output) >= writeBatchBytes {
-		w.writeOutput()
+	w.writeFullBatch()
+}
+
+// appendOutput adds stored blocks or the footer to the file.
+func (w *Writer) appendOutput(data []byte) {
+	for len(data) > 0 {
+		count := min(len(data), writeBatchBytes-len(w.output))
+		w.output, data = append(w.output, data[:count]...), data[count:]
+		w.writeFullBatch()
 	}
 }
 
-func (w *Writer) writeOutput() {
-	w.writeBytes(w.output)
-	w.output = w.output[:0]
+func (w *Writer) writeFullBatch() {
+	if len(w.output) >= writeBatchBytes {
+		w.writeBytes(w.output[:writeBatchBytes])
+		w.output = append(w.output[:0], w.output[writeBatchBytes:]...)
+	}
 }
 
 func (w *Writer) writeBytes(data []byte) {
@@ -158,14 +169,13 @@ func (w *Writer) Finish(metadata []byte) (fileBytes int64, err error) {
 		w.blockNumber = symbolTableBlockNumber
 		w.storeBlock(w.coder.table.AppendEncoded(nil))
 	}
-	w.output = append(w.output, w.table...)
-	metadataStart := len(w.output)
-	w.output = append(w.output, metadata...)
+	footer := slices.Clone(metadata)
 	for _, field := range []uint32{uint32(len(w.table)), crc32.Checksum(w.table, castagnoli), uint32(len(metadata)), version, magic} {
-		w.output = binary.LittleEndian.AppendUint32(w.output, field)
+		footer = binary.LittleEndian.AppendUint32(footer, field)
 	}
-	w.output = binary.LittleEndian.AppendUint32(w.output, crc32.Checksum(w.output[metadataStart:], castagnoli))
-	w.writeOutput()
+	w.appendOutput(w.table)
+	w.appendOutput(binary.LittleEndian.AppendUint32(footer, crc32.Checksum(footer, castagnoli)))
+	w.writeBytes(w.output)
 	if w.err == nil {
 		w.err = w.file.Sync()
 	}

@@ -1,0 +1,62 @@
+package history
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
+)
+
+// queueingFS models a disk on which SyncTo waits for a file's queued bytes, and then queues its further ones.
+type queueingFS struct {
+	vfs.FS
+	queuedBytes, maxQueuedBytes atomic.Int64
+}
+
+type queueingFile struct {
+	vfs.File
+	disk                    *queueingFS
+	doneOffset, queueOffset int64
+}
+
+func (d *queueingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := d.FS.Create(name, category)
+	return &queueingFile{File: file, disk: d}, err
+}
+
+func (f *queueingFile) SyncTo(offset int64) (bool, error) {
+	time.Sleep(time.Duration(f.queueOffset - f.doneOffset))
+	queuedBytes := f.disk.queuedBytes.Add(offset - f.queueOffset - (f.queueOffset - f.doneOffset))
+	for previous := f.disk.maxQueuedBytes.Load(); queuedBytes > previous && !f.disk.maxQueuedBytes.CompareAndSwap(previous, queuedBytes); {
+		previous = f.disk.maxQueuedBytes.Load()
+	}
+	f.doneOffset, f.queueOffset = f.queueOffset, offset
+	return false, nil
+}
+
+func TestBackgroundFilesQueueABoundedAmountAtTheDisk(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		disk := &queueingFS{FS: vfs.NewMem()}
+		environment := newTestEnvironment(t, Config{FS: disk}, defaultPolicy)
+		var writers sync.WaitGroup
+		for index := range 20 {
+			file, err := environment.createWritebackFile(fmt.Sprint(index))
+			require.NoError(t, err)
+			writers.Go(func() {
+				_, err := file.Write(make([]byte, 4*writebackBytes+index))
+				assert.NoError(t, err)
+				assert.NoError(t, file.Close())
+			})
+		}
+		writers.Wait()
+		require.EqualValues(t, maxWritebackCount*writebackBytes, disk.maxQueuedBytes.Load())
+		require.Zero(t, disk.queuedBytes.Load())
+	})
+}
