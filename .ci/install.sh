@@ -10,11 +10,11 @@ install_packages() {
 	DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "${missing[@]}"
 }
 
-# install_valkey uses micromamba, because Debian 12 has no server with WAITAOF.
-install_valkey() {
-	local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/rootdiff-ci/valkey
+# install_conda_package takes a package of conda-forge and one of its programs.
+install_conda_package() {
+	local prefix=${XDG_CACHE_HOME:-$HOME/.cache}/rootdiff-ci/$1
 	export PATH="$PATH:$prefix/bin"
-	command -v valkey-server >/dev/null || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge valkey-server
+	command -v "$2" >/dev/null || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$1"
 }
 
 # install_go_tool takes PACKAGE@VERSION.

@@ -21,7 +21,7 @@ func executeCommand(arguments ...string) error {
 func TestURLInPlaceOfAPathIsRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for _, commandLine := range []string{
-		"backup create URL", "backup verify URL", "backup restore URL", "export URL", "import URL", "import --undo-file=URL",
+		"export URL", "import URL", "import --undo-file=URL",
 		"undo URL", "undo before.json --until=URL", "del --prefix=a --undo-file=URL", "verify a.jsonl URL", "verify --roots=URL",
 		"serve --data-dir=URL", "serve --marker-dir=URL", "dev --data-dir=URL", "cert create-ca --dir=URL", "cert revoke URL",
 		"get a --cacert=URL", "get a --cert=URL", "get a --key=URL", "get a --token-file=URL",
@@ -35,6 +35,24 @@ func TestURLInPlaceOfAPathIsRefused(t *testing.T) {
 	}
 	t.Setenv("ROOTDIFF_DIR", "gs://certificates")
 	require.ErrorContains(t, executeCommand("cert", "create-ca"), `--dir is a URL with the unsupported scheme "gs"`)
+	entries, err := os.ReadDir(".")
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestMalformedBackupURLIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, verb := range []string{"create", "verify", "restore"} {
+		for _, url := range []string{
+			"s3://user:secret@backups/monday", "s3://backups/monday?key=secret", "s3:///monday", "s3://127.0.0.1:9000/backups", "file://backups/monday",
+			"HTTPS://secret@127.0.0.1/a", "s3:https://127.0.0.1/a", "",
+		} {
+			err := executeCommand("backup", verb, url)
+			require.ErrorContains(t, err, "the backup's location", url)
+			require.NotContains(t, err.Error(), "secret")
+			require.Equal(t, 2, getExitCode(err))
+		}
+	}
 	entries, err := os.ReadDir(".")
 	require.NoError(t, err)
 	require.Empty(t, entries)

@@ -118,3 +118,42 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 	require.Equal(t, emptyRoots, target.listRoots())
 	s.runCommand("backup", "verify", "backup")
 }
+
+func TestPartialBackupNeverPassesAsWhole(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("backup/", 200)
+	require.Contains(t, s.runCommand("backup", "create", "first", "--exclude-shards", "1,2"), "PARTIAL: it lacks 2 of the 4 shards: [1 2]")
+	require.Equal(t, []any{0.0, 3.0}, s.runJSON("backup", "create", "second", "--shards", "2,1")["missing_shards"])
+	s.expectError(exitUsage, "shard 4 does not exist", "backup", "create", "third", "--shards", "4")
+	s.expectError(exitUsage, "--since is empty", "backup", "create", "third", "--since", "")
+	target := s.withEmptyCluster(shardCount)
+	emptyRoots := target.listRoots()
+	for _, verb := range []string{"verify", "restore"} {
+		target.expectError(exitConditionFailed, "the backup is partial", "backup", verb, "first")
+	}
+	target.withStdin(s.runCommand("export")).expectExitCode(exitUsage, "verify", "--roots", "first/manifest.json")
+	require.Equal(t, emptyRoots, target.listRoots())
+	require.Equal(t, true, s.runJSON("backup", "verify", "first", "--allow-partial")["is_partial"])
+	for _, name := range []string{"first", "second"} {
+		require.Contains(t, target.runCommand("backup", "restore", name, "--allow-partial"), "PARTIAL")
+	}
+	require.Equal(t, s.listRoots(), target.listRoots())
+}
+
+// The chain stays valid when the link that named the parent moves on, and when the whole chain moves.
+func TestIncrementalBackupThroughASymbolicLink(t *testing.T) {
+	s := newShell(t)
+	s.putRecords("backup/", 200)
+	s.runCommand("backup", "create", "file://"+s.getPath("chain/a 1"))
+	require.NoError(t, os.Symlink("chain/a 1", s.getPath("latest")))
+	s.runCommand("del", "backup/0/")
+	created := s.runJSON("backup", "create", "chain/b", "--since", "latest")
+	require.Equal(t, []any{"../a%201", 1.0}, []any{created["parent"], created["change_count"]})
+	require.NoError(t, os.Remove(s.getPath("latest")))
+	require.NoError(t, os.Rename(s.getPath("chain"), s.getPath("moved")))
+	require.NoError(t, os.Symlink("moved/b", s.getPath("latest")))
+	require.Equal(t, created, s.runJSON("backup", "verify", "latest"))
+	target := s.withEmptyCluster(shardCount)
+	target.runCommand("backup", "restore", "latest")
+	require.Equal(t, s.listRoots(), target.listRoots())
+}

@@ -57,11 +57,11 @@ func TestRestoreStaysOutOfAReplacingCluster(t *testing.T) {
 	source.runCommand("backup", "create", directory)
 	store, replaceCluster := newReplaceableClient(original, replacement)
 
-	_, err := backup.Restore(t.Context(), store, directory, func(stage string, _ int64, _ float64) {
+	_, err := backup.Restore(t.Context(), store, directory, backup.ReadOptions{OnProgress: func(stage string, _ int64, _ float64) {
 		if stage == "inspecting" {
 			replaceCluster()
 		}
-	})
+	}})
 	require.ErrorIs(t, err, client.ErrUnavailable)
 	_, err = replacement.client.Get(t.Context(), []byte("parcels/1"))
 	require.ErrorIs(t, err, client.ErrNotFound)

@@ -121,10 +121,10 @@ func verifyToken(t *testing.T, c *scenarios.Cluster, expected *expectations) {
 }
 
 func verifyBackup(t *testing.T, directory string, expected *expectations) {
-	_, err := backup.Verify(t.Context(), directory, ignoreProgress)
+	_, err := backup.Verify(t.Context(), directory, backup.ReadOptions{})
 	require.NoError(t, err)
 	restored := scenarios.Start(t, localcluster.Config{NodeCount: 1, ShardCount: shardCount})
-	_, err = backup.Restore(t.Context(), restored.Client, directory, ignoreProgress)
+	_, err = backup.Restore(t.Context(), restored.Client, directory, backup.ReadOptions{})
 	require.NoError(t, err)
 	for shard, actual := range restored.ListRoots() {
 		require.Equal(t, expected.getLastState()[shard].Root, actual.Root, "shard %d", shard)

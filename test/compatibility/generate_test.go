@@ -242,7 +242,7 @@ func TestGenerateFixture(t *testing.T) {
 	g.writeHistory()
 
 	directory := t.TempDir()
-	_, err = backup.Create(t.Context(), c.Client, filepath.Join(directory, backupDirectoryName), ignoreProgress)
+	_, err = backup.Create(t.Context(), c.Client, filepath.Join(directory, backupDirectoryName), backup.CreateOptions{})
 	require.NoError(t, err)
 	encoded, err := json.Marshal(g.expectations)
 	require.NoError(t, err)
@@ -259,5 +259,3 @@ func TestGenerateFixture(t *testing.T) {
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(directory)), archive.Close(), file.Close()))
 }
-
-func ignoreProgress(string, int64, float64) {}

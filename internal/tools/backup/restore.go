@@ -20,14 +20,18 @@ type RestoreResult struct {
 	ShardCount uint32
 }
 
-// Restore verifies the backup in directory, writes it to the cluster, and checks the result against
+// Restore verifies the backup at url, writes it to the cluster, and checks the result against
 // the manifest's roots. It fails with ErrConditionFailed, before any write, if the cluster is the one
 // that was backed up or has a record that the backup lacks. It can be repeated after an interruption.
-func Restore(ctx context.Context, store *client.Client, directory string, onProgress ProgressFunc) (*RestoreResult, error) {
-	manifest, err := readManifest(directory)
+func Restore(ctx context.Context, store *client.Client, url string, options ReadOptions) (*RestoreResult, error) {
+	links, err := openChain(ctx, url, options.S3)
+	if err == nil {
+		err = links.checkCompleteness(options.AllowsPartial)
+	}
 	if err != nil {
 		return nil, err
 	}
+	manifest, onProgress := links[0].Manifest, options.OnProgress
 	topology, err := store.GetTopology(ctx)
 	if err != nil {
 		return nil, err
@@ -36,11 +40,11 @@ func Restore(ctx context.Context, store *client.Client, directory string, onProg
 	if result.ClusterID == manifest.ClusterID {
 		return nil, apierror.New(apierror.ConditionFailed, "the backup was made from this cluster (%s); restore it to a new cluster", manifest.ClusterID)
 	}
-	if err := manifest.verifyFiles(ctx, directory, onProgress); err != nil {
+	if err := links.verifyFiles(ctx, onProgress); err != nil {
 		return nil, err
 	}
-	onProgress("inspecting", 0, 0)
-	if err := manifest.checkClusterIsSubset(ctx, store, directory); err != nil {
+	onProgress.report("inspecting", 0, 0)
+	if err := links.checkClusterIsSubset(ctx, store); err != nil {
 		return nil, err
 	}
 	if shardCounts := append(slices.Clone(manifest.FormerShardCounts), manifest.ShardCount); len(shardCounts) > 1 || manifest.ShardCount != topology.ShardCount {
@@ -48,50 +52,64 @@ func Restore(ctx context.Context, store *client.Client, directory string, onProg
 			return nil, fmt.Errorf("record the shard counts of the backup: %w", err)
 		}
 	}
-	if err := manifest.writeRecords(ctx, store, directory, onProgress); err != nil {
+	if err := links.writeRecords(ctx, store, onProgress); err != nil {
 		return nil, fmt.Errorf("%w; the restore is incomplete, run it again", err)
 	}
-	onProgress("checking", 0, 0)
+	onProgress.report("checking", 0, 0)
 	roots, err := manifest.readClusterRoots(ctx, store, topology.ShardCount)
 	if err != nil {
 		return nil, fmt.Errorf("%w; the restore is not checked, run it again", err)
 	}
-	for shard, expected := range manifest.Shards {
-		if roots[shard] != expected.Root {
+	for _, expected := range manifest.Shards {
+		if shard := expected.Shard; roots[shard] != expected.Root {
 			return nil, fmt.Errorf("shard %d of the backup: expected root %s, actual %s; another client may have written during the restore", shard, expected.Root, roots[shard])
 		}
 	}
 	return result, nil
 }
 
-// checkClusterIsSubset merges a scan of the cluster with the shard files, which are in key order too.
-func (m *Manifest) checkClusterIsSubset(ctx context.Context, store *client.Client, directory string) error {
-	readers := map[uint32]*shardReader{}
+// checkClusterIsSubset merges a scan of the cluster with the shards' records, which are in key order too. It ignores the keys of
+// the shards that a partial backup lacks. A long chain takes several scans, each for some of the shards.
+func (c chain) checkClusterIsSubset(ctx context.Context, store *client.Client) error {
+	const maxOpenFileCount = 1024
+	for shards := range slices.Chunk(c[0].Shards, maxOpenFileCount/len(c)) {
+		if err := c.compareWithCluster(ctx, store, shards[0].Shard, shards[len(shards)-1].Shard); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c chain) compareWithCluster(ctx context.Context, store *client.Client, firstShard, lastShard uint32) error {
+	mergers := map[uint32]*shardMerger{}
 	defer func() {
-		for _, reader := range readers {
-			reader.close()
+		for _, merger := range mergers {
+			merger.close()
 		}
 	}()
 	for record, err := range store.Scan(ctx, client.ScanOptions{}) {
 		if err != nil {
 			return err
 		}
-		shard := keyspace.LocateKey(record.Key, m.ShardCount)
-		reader := readers[shard]
-		if reader == nil {
-			reader, err = m.openShardFile(directory, shard)
+		shard := keyspace.LocateKey(record.Key, c[0].ShardCount)
+		if shard < firstShard || shard > lastShard || c[0].findShard(shard) == nil {
+			continue
+		}
+		merger := mergers[shard]
+		if merger == nil {
+			merger, err = c.openShard(ctx, shard, len(c)*windowBytes)
 			if err != nil {
 				return err
 			}
-			readers[shard] = reader
+			mergers[shard] = merger
 		}
-		for found := true; found && bytes.Compare(reader.key, record.Key) < 0; {
-			found, err = reader.readRecord()
+		for found := true; found && (merger.record == nil || bytes.Compare(merger.record.key, record.Key) < 0); {
+			found, err = merger.readRecord()
 			if err != nil {
 				return err
 			}
 		}
-		if !bytes.Equal(reader.key, record.Key) || !bytes.Equal(reader.value, record.Value) {
+		if merger.record == nil || !bytes.Equal(merger.record.key, record.Key) || !bytes.Equal(merger.record.value, record.Value) {
 			return apierror.New(apierror.ConditionFailed, "the cluster holds other data: its record %.100q is not in the backup; restore to a new cluster", record.Key)
 		}
 	}
@@ -99,7 +117,7 @@ func (m *Manifest) checkClusterIsSubset(ctx context.Context, store *client.Clien
 }
 
 // writeRecords never overwrites: a key that exists is from an earlier attempt, or else fails the check of the roots.
-func (m *Manifest) writeRecords(ctx context.Context, store *client.Client, directory string, onProgress ProgressFunc) error {
+func (c chain) writeRecords(ctx context.Context, store *client.Client, onProgress ProgressFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	done := func(_ client.WriteResult, err error) {
@@ -107,8 +125,10 @@ func (m *Manifest) writeRecords(ctx context.Context, store *client.Client, direc
 			cancel(err)
 		}
 	}
-	err := m.forEachShard(ctx, "writing", transferConcurrency, onProgress, func(ctx context.Context, shard uint32) error {
-		return m.readShard(ctx, directory, shard, func(key, value []byte) error { return store.PutAsync(ctx, key, value, done, client.IfAbsent()) })
+	err := c[0].forEachShard(ctx, "writing", transferConcurrency, onProgress, func(ctx context.Context, shard *Shard) error {
+		return c.readShard(ctx, shard.Shard, func(record *shardReader) error {
+			return store.PutAsync(ctx, record.key, record.value, done, client.IfAbsent())
+		})
 	})
 	if err == nil {
 		err = store.Flush(ctx)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -9,8 +10,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -22,35 +22,20 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// windowBytes is small because a restore may read every shard file at once.
+// A shard's file is a Zstandard stream, of any number of frames, of records in key order. A record is its key and its value,
+// each preceded by its length as a varint. In an increment the value's length is stored plus 1, and 0 stands for a delete.
+
+// windowBytes is small because a restore may read many files at once.
 const windowBytes = 256 << 10
 
-// A shard file is a Zstandard stream, of any number of frames, of records in key order. A record is its key and its value,
-// each preceded by its length as a varint.
-func getShardPath(directory string, shard uint32) string {
-	return filepath.Join(directory, fmt.Sprintf("shard-%04d.zst", shard))
-}
-
-// shardWriter writes the file of one shard and recomputes its root.
-type shardWriter struct {
-	file     *os.File
-	checksum hash.Hash
-	builder  tree.Builder
-}
-
-func createShardFile(directory string, shard uint32) (*shardWriter, error) {
-	file, err := os.OpenFile(getShardPath(directory, shard), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	return &shardWriter{file: file, checksum: sha256.New()}, err
-}
-
-// newCompressor returns the compressor of encodePage. It is safe for concurrent use.
+// newCompressor returns the compressor of the pages. It is safe for concurrent use.
 func newCompressor() (*zstd.Encoder, error) {
 	return zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(windowBytes), zstd.WithSingleSegment(false), zstd.WithZeroFrames(true))
 }
 
-// encodePage does the part of the work on a page that can run in parallel. It returns each record's key and value
+// encodeFullPage does the part of the work on a page that can run in parallel. It returns each record's key and value
 // hash, and then all records as one Zstandard frame.
-func encodePage(compressor *zstd.Encoder, changes []client.Change) []byte {
+func encodeFullPage(compressor *zstd.Encoder, changes []client.Change) []byte {
 	records := bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
 		return wire.AppendBytes(wire.AppendBytes(buffer, change.Key), change.Value)
 	})
@@ -68,96 +53,131 @@ func encodePage(compressor *zstd.Encoder, changes []client.Change) []byte {
 	return compressor.EncodeAll(records, encoded)
 }
 
-// writePage takes a page that encodePage has encoded.
+// encodeIncrementPage returns the numbers of added and of deleted keys, and then all changes as one Zstandard frame.
+func encodeIncrementPage(compressor *zstd.Encoder, changes []client.Change) []byte {
+	records := bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
+		if buffer = wire.AppendBytes(buffer, change.Key); change.Kind == client.ChangeDelete {
+			return append(buffer, 0)
+		}
+		return append(binary.AppendUvarint(buffer, uint64(len(change.Value))+1), change.Value...)
+	})
+	defer rpc.RecycleBuffer(records)
+	var addCount, deleteCount uint64
+	for index := range changes {
+		if changes[index].Kind == client.ChangeAdd {
+			addCount++
+		} else if changes[index].Kind == client.ChangeDelete {
+			deleteCount++
+		}
+	}
+	return compressor.EncodeAll(records, wire.AppendUvarints(rpc.TakeBuffer(cap(records)), addCount, deleteCount))
+}
+
+// shardWriter writes the file of one shard, and completes its description. It recomputes the root unless the file is an increment.
+type shardWriter struct {
+	shard    *Shard
+	output   io.Writer
+	checksum hash.Hash
+	builder  tree.Builder
+}
+
+// writePage takes a page that the function for the file's kind has encoded.
 func (w *shardWriter) writePage(page client.Page) error {
 	defer rpc.RecycleBuffer(page.Encoded)
 	decoder := wire.NewDecoder(page.Encoded)
-	for range page.ChangeCount {
-		if err := w.builder.Add(decoder.ReadBytes(), tree.Hash(decoder.ReadFixed(tree.HashSize))); err != nil {
-			return err
+	if w.shard.IsIncrement {
+		w.shard.RecordCount += int64(decoder.ReadUvarint()) - int64(decoder.ReadUvarint())
+		w.shard.ChangeCount += int64(page.ChangeCount)
+	} else {
+		w.shard.RecordCount += int64(page.ChangeCount)
+		for range page.ChangeCount {
+			if err := w.builder.Add(decoder.ReadBytes(), tree.Hash(decoder.ReadFixed(tree.HashSize))); err != nil {
+				return err
+			}
 		}
 	}
-	_, err := io.MultiWriter(w.file, w.checksum).Write(decoder.ReadFixed(uint64(decoder.Len())))
+	w.shard.FileBytes += int64(decoder.Len())
+	_, err := io.MultiWriter(w.output, w.checksum).Write(decoder.ReadFixed(uint64(decoder.Len())))
 	return err
 }
 
-// finish checks the root in shard, makes the file durable and describes it in shard. The caller closes w.file.
-func (w *shardWriter) finish(shard *Shard) (err error) {
-	if actual := w.builder.Finish(); actual != shard.Root {
-		return fmt.Errorf("shard %d: the records received have root %s, expected %s", shard.Shard, actual, shard.Root)
+func (w *shardWriter) finish() error {
+	if actual := w.builder.Finish(); !w.shard.IsIncrement && actual != w.shard.Root {
+		return fmt.Errorf("shard %d: the records received have root %s, expected %s", w.shard.Shard, actual, w.shard.Root)
 	}
-	shard.FileSHA256 = hex.EncodeToString(w.checksum.Sum(nil))
-	shard.FileBytes, err = w.file.Seek(0, io.SeekCurrent)
-	if err != nil {
-		return err
-	}
-	return w.file.Sync()
+	w.shard.FileSHA256 = hex.EncodeToString(w.checksum.Sum(nil))
+	return nil
 }
 
-// shardReader iterates over a shard file. key and value are valid until the next call.
+// shardReader iterates over one file. key and value are valid until the next call.
 type shardReader struct {
-	key, value       []byte
-	file             *os.File
-	checksum         hash.Hash
-	expectedChecksum string
-	decompressor     *zstd.Decoder
-	input            *bufio.Reader
+	key, value []byte
+	isDelete   bool
+	// depth is the number of later backups in the chain.
+	depth        int
+	shard        *Shard
+	file         *fileReader
+	checksum     hash.Hash
+	decompressor *zstd.Decoder
+	input        *bufio.Reader
 }
 
-func (m *Manifest) openShardFile(directory string, shard uint32) (r *shardReader, err error) {
-	r = &shardReader{checksum: sha256.New(), expectedChecksum: m.Shards[shard].FileSHA256}
-	r.file, err = os.Open(getShardPath(directory, shard))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	} else if err != nil {
-		return nil, err
-	}
+func (l link) openShardFile(ctx context.Context, shard uint32, depth, bufferBytes int) (r *shardReader, err error) {
+	r = &shardReader{depth: depth, shard: l.findShard(shard), checksum: sha256.New()}
+	// The spare byte shows the end of a small file in the first read.
+	buffer := make([]byte, min(max(r.shard.FileBytes, 0), int64(bufferBytes))+1)
+	r.file = &fileReader{ctx: ctx, location: l.location, name: l.getFileName(shard), buffer: buffer}
 	r.decompressor, err = zstd.NewReader(io.TeeReader(r.file, r.checksum), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowBytes))
-	if err != nil {
-		return nil, errors.Join(err, r.file.Close())
-	}
 	r.input = bufio.NewReader(r.decompressor)
-	return r, nil
+	return r, err
 }
 
-func (r *shardReader) close() {
-	r.decompressor.Close()
-	_ = r.file.Close()
-}
+func (r *shardReader) close() { r.decompressor.Close() }
 
 // readRecord returns false at the end of the file, after it has compared the file's checksum.
 func (r *shardReader) readRecord() (found bool, err error) {
 	_, err = r.input.Peek(1)
 	if errors.Is(err, io.EOF) {
-		if actual := hex.EncodeToString(r.checksum.Sum(nil)); actual != r.expectedChecksum {
-			return false, r.newDamageError(fmt.Errorf("expected checksum %s, actual %s", r.expectedChecksum, actual))
+		if actual := hex.EncodeToString(r.checksum.Sum(nil)); actual != r.shard.FileSHA256 {
+			return false, r.newError(fmt.Errorf("expected checksum %s, actual %s", r.shard.FileSHA256, actual))
 		}
 		return false, nil
 	}
 	if err == nil {
-		r.key, err = r.readField(r.key, wire.MaxKeyBytes)
+		r.key, _, err = r.readField(r.key, wire.MaxKeyBytes, false)
 	}
 	if err == nil {
-		r.value, err = r.readField(r.value, wire.MaxValueBytes)
+		r.value, r.isDelete, err = r.readField(r.value, wire.MaxValueBytes, r.shard.IsIncrement)
 	}
 	if err != nil {
-		return false, r.newDamageError(err)
+		return false, r.newError(err)
 	}
 	return true, nil
 }
 
-func (r *shardReader) readField(buffer []byte, maxBytes uint64) ([]byte, error) {
+func (r *shardReader) readField(buffer []byte, maxBytes uint64, isOptional bool) (_ []byte, isAbsent bool, _ error) {
 	length, err := binary.ReadUvarint(r.input)
-	if err != nil {
-		return nil, err
-	} else if length > maxBytes {
-		return nil, fmt.Errorf("field length is %d, limit is %d", length, maxBytes)
+	if err != nil || isOptional && length == 0 {
+		return buffer[:0], true, err
+	}
+	if isOptional {
+		length--
+	}
+	if length > maxBytes {
+		return nil, false, fmt.Errorf("field length is %d, limit is %d", length, maxBytes)
 	}
 	buffer = slices.Grow(buffer[:0], int(length))[:length]
 	_, err = io.ReadFull(r.input, buffer)
-	return buffer, err
+	return buffer, false, err
 }
 
-func (r *shardReader) newDamageError(cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.file.Name(), cause)
+// newError reports damage, unless the file exists and could not be read.
+func (r *shardReader) newError(cause error) error {
+	switch err := r.file.err; {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.file.location.describe(r.file.name), cause)
 }
