@@ -28,6 +28,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [State transfer](state-transfer.md): bringing a new or returning replica up to date.
 - [Restart recovery](restart-recovery.md): restarting on a disk that may be old.
 - [Disk proof](disk-proof.md): the same without witnesses or clocks.
+- [Quorum recovery](quorum-recovery.md): restarting groups whose majority is lost, and fencing the lost disks.
 - [Rollback detection](rollback-detection.md): how clients notice that all disks were restored.
 - [Restart replay](restart-replay.md): bounding the work of opening a store.
 - [Restart time](restart-time.md): from a power loss to the latest root.
@@ -70,6 +71,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Interfaces](interfaces.md): the costs of gRPC, HTTP and the command line.
 - [The output of `follow`](follow-output.md): one writer per file, and a reader that confirms.
 - [Import](import.md): importing, exporting and backing up quickly.
+- [Incremental backups](incremental-backups.md): chains, partial backups and S3.
 - [Operations](operations.md): recording the author of a change in the shard.
 - [Bulk commands](bulk-commands.md): import, prefix deletion and undo as operations.
 

@@ -16,6 +16,7 @@ Every backup was full and local, and one unavailable shard failed it (stress-2).
 | How a partial backup shows | A line of output, or a refusal | `verify` and `restore` refuse it without `--allow-partial`, since scripts read only the exit code |
 | Two runs at one S3 prefix | A lock object, or a run ID in the names and `If-None-Match` on the manifest | The run ID. A lock would outlive a killed run |
 | How to read | One stream per file, or ranges | Ranges. A resumed restore has up to 1,024 files open, and a failure repeats one range |
+| Expiry rules | Store them in the manifest, or only their number | The number. `create` has only the read right, and a rule names a prefix. `restore` refuses a cluster that has any |
 | Credentials | The AWS chain, or static ones | Static. The chain ends at the instance metadata address, which a command should not contact unasked |
 
 A symbolic link such as `latest` is resolved before it is stored as a parent, because the next run points it elsewhere.

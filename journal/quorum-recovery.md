@@ -56,7 +56,8 @@ The test on real processes found that `status` was healthy while a shard was in 
 
 ## Tests
 
-RESULTS
+The simulation lets the lost side acknowledge writes, recovers, and lets it return. It validates each consumer's copy against the root of each batch, and that every shard keeps a prefix of its writes.
+The checker's fault `lost_quorum` loses no write, so every promise must hold across it.
 
 ## What remains
 

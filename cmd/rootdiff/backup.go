@@ -31,6 +31,8 @@ type backupSummary struct {
 	// Parent is the URL of the previous backup of the chain, as in the manifest.
 	Parent      string `json:"parent,omitempty"`
 	ChangeCount int64  `json:"change_count,omitempty"`
+	// ExpiryRuleCount is that of the cluster that was backed up.
+	ExpiryRuleCount uint32 `json:"expiry_rule_count,omitempty"`
 	// The rest describes a restore. Check is published_roots or recomputed_roots.
 	RestoredClusterID  string `json:"restored_cluster_id,omitempty"`
 	RestoredShardCount uint32 `json:"restored_shard_count,omitempty"`
@@ -40,7 +42,7 @@ type backupSummary struct {
 func summarizeBackup(manifest *backup.Manifest) backupSummary {
 	summary := backupSummary{
 		ClusterID: manifest.ClusterID, CreatedAt: manifest.CreatedAt.Format(time.RFC3339), ShardCount: manifest.ShardCount,
-		IsPartial: manifest.IsPartial, MissingShards: manifest.ListMissingShards(),
+		IsPartial: manifest.IsPartial, MissingShards: manifest.ListMissingShards(), ExpiryRuleCount: manifest.ExpiryRuleCount,
 	}
 	summary.RecordCount, summary.FileBytes = manifest.SumShards()
 	if !manifest.At.IsZero() {
@@ -67,6 +69,9 @@ func (s backupSummary) print(output io.Writer, global *globalFlags, verb, conclu
 	}
 	if s.IsPartial {
 		fmt.Fprintf(&text, "PARTIAL: it lacks %d of the %d shards: %.200s\n", len(s.MissingShards), s.ShardCount, fmt.Sprint(s.MissingShards))
+	}
+	if s.ExpiryRuleCount > 0 {
+		fmt.Fprintf(&text, "it lacks the cluster's %d expiry rules; add them again after a restore\n", s.ExpiryRuleCount)
 	}
 	_, err := fmt.Fprintf(output, "%s%s\n", &text, conclusion)
 	return err

@@ -157,3 +157,17 @@ func TestIncrementalBackupThroughASymbolicLink(t *testing.T) {
 	target.runCommand("backup", "restore", "latest")
 	require.Equal(t, s.listRoots(), target.listRoots())
 }
+
+func TestRestoreRefusesAClusterWithExpiryRules(t *testing.T) {
+	s := shell{T: t, directory: t.TempDir()}
+	source, target := s.withEmptyCluster(1), s.withEmptyCluster(1)
+	for _, cluster := range []shell{source, target} {
+		cluster.runCommand("expiry", "add", "events/", "--field", "deadline", "--force")
+	}
+	source.runCommand("put", "parcels/1", "1")
+	source.runCommand("backup", "create", "backup")
+	target.expectError(exitConditionFailed, "1 expiry rules", "backup", "restore", "backup")
+	target.expectExitCode(exitNotFound, "get", "parcels/1")
+	target.runCommand("expiry", "remove", "events/")
+	require.Contains(t, target.runCommand("backup", "restore", "backup"), "1 expiry rules; add them again")
+}

@@ -89,8 +89,10 @@ type Topology struct {
 	LostAddresses []string `protobuf:"bytes,40,rep,name=lost_addresses,json=lostAddresses,proto3" json:"lost_addresses,omitempty"`
 	// The generation at which "cluster recover" last restarted a shard, by shard.
 	RecoveryGenerations map[uint32]uint64 `protobuf:"bytes,41,rep,name=recovery_generations,json=recoveryGenerations,proto3" json:"recovery_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The rules themselves name prefixes, and so need the admin right.
+	ExpiryRuleCount uint32 `protobuf:"varint,42,opt,name=expiry_rule_count,json=expiryRuleCount,proto3" json:"expiry_rule_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -212,6 +214,13 @@ func (x *Topology) GetRecoveryGenerations() map[uint32]uint64 {
 		return x.RecoveryGenerations
 	}
 	return nil
+}
+
+func (x *Topology) GetExpiryRuleCount() uint32 {
+	if x != nil {
+		return x.ExpiryRuleCount
+	}
+	return 0
 }
 
 type Node struct {
@@ -1792,7 +1801,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xfc\x04\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa8\x05\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1808,7 +1817,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
 	"\x0elost_addresses\x18( \x03(\tR\rlostAddresses\x12a\n" +
-	"\x14recovery_generations\x18) \x03(\v2..rootdiff.v1.Topology.RecoveryGenerationsEntryR\x13recoveryGenerations\x1aF\n" +
+	"\x14recovery_generations\x18) \x03(\v2..rootdiff.v1.Topology.RecoveryGenerationsEntryR\x13recoveryGenerations\x12*\n" +
+	"\x11expiry_rule_count\x18* \x01(\rR\x0fexpiryRuleCount\x1aF\n" +
 	"\x18RecoveryGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +

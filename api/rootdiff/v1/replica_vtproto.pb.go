@@ -88,6 +88,13 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryRuleCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryRuleCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RecoveryGenerations) > 0 {
 		for k := range m.RecoveryGenerations {
 			v := m.RecoveryGenerations[k]
@@ -1878,6 +1885,9 @@ func (m *Topology) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.ExpiryRuleCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryRuleCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3082,6 +3092,25 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RecoveryGenerations[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryRuleCount", wireType)
+			}
+			m.ExpiryRuleCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryRuleCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,7 +166,8 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
 		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: listRecoveryGenerations(state),
-		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
+		ExpiryRuleCount: uint32(len(state.ExpiryRules)),
+		Nodes:           make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}
 	for _, record := range state.Nodes {
 		if record.State != nodeRemoved && !record.IsLost {

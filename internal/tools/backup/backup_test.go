@@ -192,14 +192,17 @@ func testDamagedChain(f *fixture) {
 }
 
 func TestRandomChainRestoresToEqualRecords(t *testing.T) {
+	t.Parallel()
 	testRandomChain(newFixture(t, t.TempDir(), S3Config{}, 0))
 }
 
 func TestMissingOrAlteredLinkIsRefused(t *testing.T) {
+	t.Parallel()
 	testDamagedChain(newFixture(t, "file://"+t.TempDir(), S3Config{}, 0))
 }
 
 func TestIncrementOfAnotherClusterOrTimeIsFull(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, t.TempDir(), S3Config{}, 0)
 	f.changeRecords(200)
 	earlierRecords := readRecords(t, f.store)
@@ -220,6 +223,7 @@ func TestIncrementOfAnotherClusterOrTimeIsFull(t *testing.T) {
 
 // The roots of the chain without a hold are later than those of the held one, and expire first.
 func TestHoldKeepsTheParentOfANamedChain(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, t.TempDir(), S3Config{}, time.Second)
 	f.changeRecords(200)
 	named := CreateOptions{Name: "nightly", OnNotice: func(message string) { t.Error(message) }}
@@ -255,6 +259,7 @@ func TestHoldKeepsTheParentOfANamedChain(t *testing.T) {
 }
 
 func TestFailedCreateLeavesNoFiles(t *testing.T) {
+	t.Parallel()
 	f := newFixture(t, t.TempDir(), S3Config{}, 0)
 	f.changeRecords(200)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -46,6 +46,8 @@ type Manifest struct {
 	ShardCount uint32    `json:"shard_count"`
 	// FormerShardCounts are those of the clusters from whose backups the cluster descends.
 	FormerShardCounts []uint32 `json:"former_shard_counts,omitempty"`
+	// ExpiryRuleCount is the number of the cluster's rules, which the backup lacks.
+	ExpiryRuleCount uint32 `json:"expiry_rule_count,omitempty"`
 	// At is set if the backup has the state at an earlier second.
 	At time.Time `json:"at,omitzero"`
 	// IsPartial is true if Shards lacks some.

@@ -22,7 +22,7 @@ type RestoreResult struct {
 
 // Restore verifies the backup at url, writes it to the cluster, and checks the result against
 // the manifest's roots. It fails with ErrConditionFailed, before any write, if the cluster is the one
-// that was backed up or has a record that the backup lacks. It can be repeated after an interruption.
+// that was backed up, has expiry rules, or has a record that the backup lacks. It can be repeated after an interruption.
 func Restore(ctx context.Context, store *client.Client, url string, options ReadOptions) (*RestoreResult, error) {
 	links, err := openChain(ctx, url, options.S3)
 	if err == nil {
@@ -39,6 +39,10 @@ func Restore(ctx context.Context, store *client.Client, url string, options Read
 	result := &RestoreResult{manifest, client.ClusterID(topology.ClusterId).String(), topology.ShardCount}
 	if result.ClusterID == manifest.ClusterID {
 		return nil, apierror.New(apierror.ConditionFailed, "the backup was made from this cluster (%s); restore it to a new cluster", manifest.ClusterID)
+	}
+	if topology.ExpiryRuleCount > 0 {
+		return nil, apierror.New(apierror.ConditionFailed, `the cluster has %d expiry rules, which could delete restored records; run "rootdiff expiry remove", and add them afterwards`,
+			topology.ExpiryRuleCount)
 	}
 	if err := links.verifyFiles(ctx, onProgress); err != nil {
 		return nil, err

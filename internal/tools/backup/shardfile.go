@@ -64,9 +64,10 @@ func encodeIncrementPage(compressor *zstd.Encoder, changes []client.Change) []by
 	defer rpc.RecycleBuffer(records)
 	var addCount, deleteCount uint64
 	for index := range changes {
-		if changes[index].Kind == client.ChangeAdd {
+		switch changes[index].Kind {
+		case client.ChangeAdd:
 			addCount++
-		} else if changes[index].Kind == client.ChangeDelete {
+		case client.ChangeDelete:
 			deleteCount++
 		}
 	}
@@ -86,7 +87,8 @@ func (w *shardWriter) writePage(page client.Page) error {
 	defer rpc.RecycleBuffer(page.Encoded)
 	decoder := wire.NewDecoder(page.Encoded)
 	if w.shard.IsIncrement {
-		w.shard.RecordCount += int64(decoder.ReadUvarint()) - int64(decoder.ReadUvarint())
+		addCount, deleteCount := decoder.ReadUvarint(), decoder.ReadUvarint()
+		w.shard.RecordCount += int64(addCount) - int64(deleteCount)
 		w.shard.ChangeCount += int64(page.ChangeCount)
 	} else {
 		w.shard.RecordCount += int64(page.ChangeCount)
