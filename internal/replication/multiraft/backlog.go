@@ -61,8 +61,8 @@ func (w *worker) sendBacklog() {
 }
 
 func (w *worker) getBacklogDeadline() timestamp {
-	if len(w.backlogAcknowledgements) == 0 {
+	if len(w.backlogAcknowledgements) == 0 && !w.canStartColdRead() {
 		return noDeadline
 	}
-	return w.nextBacklogAt
+	return max(w.nextBacklogAt, w.now)
 }

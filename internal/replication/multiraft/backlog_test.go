@@ -28,3 +28,18 @@ func TestDeferredBacklogDelaysOnlyTheLaggingReplica(t *testing.T) {
 	s.verifyConvergence()
 	require.Empty(t, leader.worker.backlogAcknowledgements)
 }
+
+func TestWorkerReadsNoEvictedEntryForAReturningFollower(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+	s.startLoad(5 * time.Millisecond)
+	s.kill(3)
+	s.runFor(5 * time.Second)
+	leader, commitIndex := s.getNode(1).process, s.findReplica(1, 0).commitIndex
+	readCount := leader.log.Stats().DiskReadCount
+	s.start(3)
+	s.runUntil(500*time.Millisecond, "the follower has the backlog", func() bool { return s.findReplica(3, 0) != nil && s.findReplica(3, 0).commitIndex >= commitIndex })
+	require.Zero(t, s.getStats(1).SnapshotsSent)
+	require.Greater(t, leader.log.Stats().DiskReadCount, readCount+commitIndex/2)
+	require.Zero(t, leader.workerDiskReadCount)
+}

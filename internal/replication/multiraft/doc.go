@@ -6,10 +6,10 @@
 // Each group belongs to one worker. A worker owns all state of its replicas and
 // needs no lock for it; other goroutines post events to its inbox. In one round
 // it handles the events, ticks, collects proposals, and then emits one packet per
-// peer and one log batch. A worker never waits for an fsync or a state machine.
+// peer and one log batch. A worker never waits for an fsync, a state machine or the read of a committed entry.
 //
 // Calls into a state machine that may block go through the group's machineQueue,
-// which runs them in order on a separate pool. After a restart, replay.go opens the
+// which runs them in order on a separate pool, with one hand-off per round. After a restart, replay.go opens the
 // machines and brings them up to Raft's applied index.
 //
 // Time, randomness and goroutines come from a scheduler, so the same code runs in
@@ -18,6 +18,9 @@
 // and package timing has the timeouts of both.
 //
 // # Duties toward Raft
+//
+// While only the end of the log changes, fast_path.go replicates without the RawNode, and getNode
+// brings that up to date for any other event. apply.go, and not Raft, decides when entries are applied.
 //
 // Raft runs with AsyncStorageWrites. write.go delivers the responses of a
 // MsgStorageAppend in order, after all earlier writes of the replica. Snapshots

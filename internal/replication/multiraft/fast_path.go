@@ -62,7 +62,8 @@ func (r *replica) selectStreamingPeers() bool {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if p := r.findPeer(ReplicaID(id)); p != nil {
 			p.setProgress(&progress)
-			p.isStreaming, p.hasResponded = !progress.IsPaused(), false
+			// The heartbeats go on, and a response to one resumes the probing.
+			p.isStreaming, p.hasResponded = !progress.IsPaused() && (p.isReplicating || r.isPeerLive(p)), false
 			if p.isStreaming && (!p.isReplicating || progress.Next != r.lastEntry.index+1 || !r.hasInflightCapacity(p)) {
 				isSteady = false
 			}

@@ -50,7 +50,7 @@ func (w *worker) beginOperation(stage observer.Stage, now timestamp) operation {
 	return operation{stage, w.host.config.Health.BeginStage(stage, w.host.convertTimestamp(now)), now}
 }
 
-// beginRound records how late the round starts, and returns the round as an operation: a read of the log can block it.
+// beginRound records how late the round starts, and returns the round as an operation.
 func (w *worker) beginRound() operation {
 	now := w.host.getTimestamp()
 	if len(w.replicas) > 0 && w.nextTickAt != 0 {

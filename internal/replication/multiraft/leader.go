@@ -46,6 +46,8 @@ type leadership struct {
 	// endOffsets holds the running total of the entries' sizes at each of the latest indexes; see getEndOffset.
 	endOffsets [maxFastPathInflightEntries]uint32
 
+	// hasColdRead is true while a read for a lagging follower is queued or running.
+	hasColdRead bool
 	// isProbing means that the next Ready may hold an empty append that looks for a gap.
 	isProbing bool
 	// awaitedIndex is the last proposal that followers apply at once, so they learn of its commit at once too.

@@ -131,6 +131,8 @@ type simulatedProcess struct {
 	isSyncPending     bool
 	areWorkersBlocked bool
 	hasRebuilt        bool
+	// workerDiskReadCount counts the entries that workers have read from the disk.
+	workerDiskReadCount uint64
 }
 
 func newSimulator(t *testing.T, seed uint64, nodeCount int) *simulator {
@@ -342,7 +344,10 @@ func (p *simulatedProcess) scheduleRound(w *worker, delay time.Duration) {
 			return
 		}
 		delete(p.deadlines, w)
-		if next := w.runRound(); next != 0 {
+		previousReadCount := p.log.Stats().DiskReadCount
+		next := w.runRound()
+		p.workerDiskReadCount += p.log.Stats().DiskReadCount - previousReadCount
+		if next != 0 {
 			p.scheduleRound(w, max(time.Microsecond, time.Duration(next-p.host.getTimestamp())))
 		}
 		// A bootstrap appends from outside the worker's batch.

@@ -35,6 +35,9 @@ func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*pb.Entry, error) {
 	if s.replica.isAnsweringHeartbeat {
 		maxBytes = 0 // One entry.
 	}
+	if r := s.replica; r.leadership != nil && low <= r.commitIndex && s.IsEvicted(low) {
+		return r.takeColdEntries(low, high, maxBytes), nil
+	}
 	entries, err := s.Group.Entries(low, high, maxBytes)
 	if err != nil && !errors.Is(err, raft.ErrCompacted) {
 		panic(logReadFailure{fmt.Errorf("group %d: read entries [%d, %d): %w", s.replica.slot.id, low, high, err)})

@@ -84,6 +84,7 @@ type worker struct {
 	proposalState
 	readRoundState
 	backlogState
+	coldReadState
 }
 
 func newWorker(host *Host, random *rand.Rand) *worker {
@@ -158,6 +159,7 @@ func (w *worker) runRound() (deadline timestamp) {
 	w.handleDirtyReplicas()
 	w.startReplaySteps()
 	w.sendBacklog()
+	w.startColdReads()
 	w.sendPackets()
 	w.appendBatch()
 	w.startReadyQueues()

@@ -125,6 +125,13 @@ func (group *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	return group.readEntries(low, high, maxBytes)
 }
 
+// IsEvicted reports whether the log has the entry at index on disk only.
+func (group *Group) IsEvicted(index uint64) bool {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	return index > group.baseIndex && index+uint64(len(group.cached)) <= group.getLastIndex()
+}
+
 func (group *Group) readEntries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	log := group.log
 	log.readMutex.RLock()
