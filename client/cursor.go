@@ -39,7 +39,7 @@ type CursorInfo struct {
 	Root     tree.Hash
 	// Prefixes is the filter of the diff that returned the cursor; empty means all keys.
 	Prefixes [][]byte
-	// ArePrefixesHashed is true if that filter exceeds 16 KiB. Prefixes then holds opaque hashes; use CoversFilter.
+	// ArePrefixesHashed is true if that filter exceeds 256 bytes. Prefixes then holds an opaque digest; use CoversFilter.
 	ArePrefixesHashed bool
 	// LastKey is set in the middle of a diff: the keys up to it are at the target already.
 	LastKey        []byte

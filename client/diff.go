@@ -8,7 +8,6 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -26,8 +25,9 @@ const (
 
 // diffSelection says what a diff returns.
 type diffSelection struct {
-	prefixes            [][]byte // Normalized.
-	prefixHashes        [][]byte // See hashLongFilter.
+	cursorFilter
+	// formerDigest is set by setFormerPrefixes.
+	formerDigest        [][]byte
 	keysOnly, oldValues bool
 	// ranges and hashRatio are as in RangeOptions, and set only by a rangeReader.
 	ranges    []KeyRange
@@ -35,11 +35,10 @@ type diffSelection struct {
 }
 
 func newDiffSelection(prefixes [][]byte, keysOnly, oldValues bool) (*diffSelection, error) {
-	selection := &diffSelection{prefixes: keyspace.NormalizePrefixes(prefixes), keysOnly: keysOnly, oldValues: oldValues}
+	selection := &diffSelection{cursorFilter: newCursorFilter(prefixes), keysOnly: keysOnly, oldValues: oldValues}
 	for index, prefix := range selection.prefixes {
 		selection.prefixes[index] = bytes.Clone(prefix)
 	}
-	selection.prefixHashes = hashLongFilter(selection.prefixes)
 	return selection, wire.ValidatePrefixes(prefixes)
 }
 
@@ -108,8 +107,7 @@ func (r *diffReader) seek(cursor Cursor) (isTooNarrow bool, err error) {
 		return false, apierror.New(apierror.Resnapshot, "shard %d: the cursor is from an unfinished reconciliation; reconcile again or start from a snapshot", r.shard)
 	}
 	if !r.selection.isCoveredBy(&info) {
-		return true, apierror.New(apierror.InvalidArgument, "shard %d: cursor has the prefixes %s, which do not cover the requested prefixes %q; start a new snapshot",
-			r.shard, info.describePrefixes(), r.selection.prefixes)
+		return true, apierror.New(apierror.InvalidArgument, "shard %d: %s start a new snapshot", r.shard, info.describeMismatch(r.selection.prefixes))
 	}
 	if !info.InSnapshot {
 		r.fromKind, r.from = rootExact, wire.Root{Position: info.Position, Hash: info.Root}
@@ -255,7 +253,7 @@ func (r *diffReader) parseTarget(cursor Cursor) (rootKind, wire.Root, error) {
 // If From is the cursor of a held consumer whose name the credential may use, the hold also covers the cursors of the pages.
 func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Page) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
-	if err != nil {
+	if err := cmp.Or(err, selection.setFormerPrefixes(options.FormerPrefixes)); err != nil {
 		return err
 	}
 	cluster, err := c.getCluster(ctx)

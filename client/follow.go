@@ -34,7 +34,7 @@ var errStopped = errors.New("follow was stopped")
 // or ReadCopy is set. No handler runs after Follow returns.
 func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func(context.Context, *Batch) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
-	if err != nil {
+	if err := cmp.Or(err, selection.setFormerPrefixes(options.FormerPrefixes)); err != nil {
 		return err
 	}
 	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)

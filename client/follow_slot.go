@@ -1,9 +1,7 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
-	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -30,9 +28,7 @@ func (f *follower) adoptSlot(shard *followedShard, cursor Cursor) {
 		return
 	}
 	info, _ := ParseCursor(cursor) // Any other cursor has no slot.
-	filter := f.cluster.newCursorInfo(info.Shard, shard.reader.selection)
-	isOwn := info.Slot.NameHash == wire.HashConsumerName(f.options.ConsumerName) && !info.Slot.IsGroup() &&
-		slices.EqualFunc(info.Prefixes, filter.Prefixes, bytes.Equal)
+	isOwn := info.Slot.NameHash == wire.HashConsumerName(f.options.ConsumerName) && !info.Slot.IsGroup() && info.hasFilter(&shard.reader.selection.cursorFilter)
 	if isOwn && info.Slot != shard.slot {
 		shard.slot, shard.needsClaim = info.Slot, true
 		wait.Notify(f.reportDue)

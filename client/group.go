@@ -322,9 +322,6 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		if ctx.Err() != nil {
 			return StopFollow(context.Cause(ctx))
 		}
-		if m.options.StoreCursors {
-			batch.PreviousCursor = m.cluster.hashCursorPrefixes(batch.PreviousCursor, selection)
-		}
 		return m.handleBatch(handlerContext, batch, handler)
 	})
 	f.member = m

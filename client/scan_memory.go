@@ -86,7 +86,7 @@ func (s *shardScanner) newScanPage(shareBytes int) *scanPage {
 func (s *shardScanner) readMissingValue() error {
 	cluster, key := s.reader.cluster, s.change.Key
 	// The first record with a key as its prefix is that key's own.
-	reader := diffReader{cluster: cluster, selection: &diffSelection{prefixes: [][]byte{key}}, shard: s.reader.shard, toKind: rootExact, to: s.root}
+	reader := diffReader{cluster: cluster, selection: &diffSelection{cursorFilter: cursorFilter{prefixes: [][]byte{key}}}, shard: s.reader.shard, toKind: rootExact, to: s.root}
 	for {
 		call := reader.startPage(cluster.newRead(s.ctx, reader.shard, pagesField), wire.FirstPageBytes, 1)
 		page, err := cluster.client.waitForPage(s.ctx, call)

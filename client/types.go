@@ -162,9 +162,11 @@ type DiffOptions struct {
 	// To is a cursor or a bare root. Empty means a root that covers every acknowledged write.
 	To Cursor
 	// Prefixes limits the diff to keys with one of them. It must not be wider than the filter of From.
-	Prefixes  [][]byte
-	KeysOnly  bool
-	OldValues bool
+	Prefixes [][]byte
+	// FormerPrefixes is the filter of From. It is needed only to narrow a filter of over 256 bytes, of which a cursor has a digest.
+	FormerPrefixes [][]byte
+	KeysOnly       bool
+	OldValues      bool
 	// RevertedKeys also returns the keys that changed and changed back: as an update, or as a delete if the key is absent.
 	// From a held root it may omit a key that differed only at roots that have expired. From a root before a recovery from a lost
 	// quorum, the diff fails with ErrResnapshotRequired.
@@ -238,9 +240,11 @@ type FollowOptions struct {
 	// OnAssign receives the member's shards whenever they change, while no handler runs.
 	OnAssign func(shards []uint32)
 	// Prefixes limits changes to keys with one of them. It must not be wider than a cursor's filter.
-	Prefixes  [][]byte
-	KeysOnly  bool
-	OldValues bool
+	Prefixes [][]byte
+	// FormerPrefixes is as in DiffOptions.
+	FormerPrefixes [][]byte
+	KeysOnly       bool
+	OldValues      bool
 	// ReuseBytes is as in DiffOptions, and applies to the Batch too.
 	ReuseBytes bool
 	// LoadCursors returns the stored cursors by shard. A shard without one starts with a snapshot. It

@@ -3,6 +3,7 @@ package limits_test
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"math/rand/v2"
 	"net/http"
@@ -100,7 +101,15 @@ func TestCursorOfALongFilterAllowsOnlyNarrowerFilters(t *testing.T) {
 		cursor = page.Cursor
 		return nil
 	}))
-	require.Less(t, len(cursor), 8<<10)
+	require.Less(t, len(cursor), 128)
+	// A cursor of an earlier release has the size and the hash of each prefix.
+	info, err := client.ParseCursor(cursor)
+	require.NoError(t, err)
+	info.Prefixes = nil
+	for _, prefix := range filter {
+		hash := sha256.Sum256(prefix)
+		info.Prefixes = append(info.Prefixes, append([]byte{0, byte(len(prefix))}, hash[:16]...))
+	}
 	extendPrefix := func(index int, suffix string) []byte { return append(slices.Clone(filter[index]), suffix...) }
 	for name, testCase := range map[string]struct {
 		prefixes  [][]byte
@@ -114,11 +123,27 @@ func TestCursorOfALongFilterAllowsOnlyNarrowerFilters(t *testing.T) {
 		"AllKeys":    {nil, false},
 		"EmptyOne":   {[][]byte{filter[0], {}}, false},
 	} {
-		err := f.client.Diff(f.ctx, client.DiffOptions{From: cursor, Prefixes: testCase.prefixes}, func(client.Page) error { return nil })
+		requireResult := func(options client.DiffOptions, isAllowed bool) {
+			options.Prefixes = testCase.prefixes
+			if err := f.client.Diff(f.ctx, options, func(client.Page) error { return nil }); isAllowed {
+				require.NoError(t, err, name)
+			} else {
+				require.ErrorIs(t, err, client.ErrInvalidArgument, name)
+			}
+		}
+		requireResult(client.DiffOptions{From: info.GetCursor()}, testCase.isAllowed)
+		requireResult(client.DiffOptions{From: cursor, FormerPrefixes: filter}, testCase.isAllowed)
+		requireResult(client.DiffOptions{From: cursor}, name == "Same")
+		requireResult(client.DiffOptions{From: cursor, FormerPrefixes: [][]byte{{}}}, name == "Same")
+		requireResult(client.DiffOptions{From: cursor, FormerPrefixes: testCase.prefixes}, name == "Same")
 		if testCase.isAllowed {
-			require.NoError(t, err, name)
-		} else {
-			require.ErrorIs(t, err, client.ErrInvalidArgument, name)
+			follow := &rootdiffv1.FollowRequest{Cursors: []string{string(cursor)}, Prefixes: testCase.prefixes, FormerPrefixes: filter}
+			require.NoError(t, f.newGRPCRequest(rootdiffv1.Store_Follow_FullMethodName, follow, 1)(f.ctx), name)
+			query := url.Values{"from": {string(cursor)}, "prefix": {string(testCase.prefixes[0])}}
+			for _, prefix := range filter {
+				query.Add("former_prefix", string(prefix))
+			}
+			require.NoError(t, f.newHTTPRequest(http.MethodGet, "/v1/shards/0/diff?"+query.Encode(), nil, 1)(f.ctx), name)
 		}
 	}
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
-// buildResumeRequest follows the longest filter that is not hashed, and returns the request that resumes that follow.
+// buildResumeRequest follows the longest filter that an earlier release did not hash, and returns the request that resumes that follow.
 func (f *fixture) buildResumeRequest(shardCount int) *rootdiffv1.FollowRequest {
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
@@ -39,6 +39,12 @@ func TestFollowResumesWithOver8MiBOfCursors(t *testing.T) {
 	const shardCount = 512
 	f := newFixture(t, shardCount)
 	request := f.buildResumeRequest(shardCount)
+	for index, cursor := range request.Cursors {
+		info, err := client.ParseCursor(client.Cursor(cursor))
+		require.NoError(t, err)
+		info.Prefixes, info.ArePrefixesHashed = request.Prefixes, false // As in an earlier release.
+		request.Cursors[index] = string(info.GetCursor())
+	}
 	form := url.Values{"cursor": request.Cursors}
 	for _, prefix := range request.Prefixes {
 		form.Add("prefix", string(prefix))
@@ -50,9 +56,10 @@ func TestFollowResumesWithOver8MiBOfCursors(t *testing.T) {
 	require.NoError(t, f.newGRPCRequest(rootdiffv1.Store_Follow_FullMethodName, request, 1)(f.ctx))
 }
 
-func TestGRPCFollowResumesWithOver16MiBOfCursors(t *testing.T) {
+func TestFollowResumesWithTheLongestFilter(t *testing.T) {
 	const shardCount = 768
 	f := newFixtureWithMemoryLimit(t, shardCount, 2*memoryLimitBytes)
-	sendRequest := f.newGRPCRequest(rootdiffv1.Store_Follow_FullMethodName, f.buildResumeRequest(shardCount), 1)
-	knownbug.ExpectFailure(t, "app4-2", sendRequest(f.ctx))
+	request := f.buildResumeRequest(shardCount)
+	require.Less(t, len(request.Cursors[0]), 128)
+	require.NoError(t, f.newGRPCRequest(rootdiffv1.Store_Follow_FullMethodName, request, 1)(f.ctx))
 }

@@ -2068,9 +2068,11 @@ type DiffRequest struct {
 	// Fill change_columns instead of changes. That spares the caller's protobuf library three allocations
 	// per change, which are most of the time of a large diff. It is off by default because the caller must
 	// split the columns. Set it for diffs of many small records. See journal/interfaces.md.
-	UseColumns    bool `protobuf:"varint,7,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UseColumns bool `protobuf:"varint,7,opt,name=use_columns,json=useColumns,proto3" json:"use_columns,omitempty"`
+	// The filter of from. It is needed only to narrow a filter of over 256 bytes, of which a cursor has a digest.
+	FormerPrefixes [][]byte `protobuf:"bytes,40,rep,name=former_prefixes,json=formerPrefixes,proto3" json:"former_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
@@ -2150,6 +2152,13 @@ func (x *DiffRequest) GetUseColumns() bool {
 		return x.UseColumns
 	}
 	return false
+}
+
+func (x *DiffRequest) GetFormerPrefixes() [][]byte {
+	if x != nil {
+		return x.FormerPrefixes
+	}
+	return nil
 }
 
 type DiffResponse struct {
@@ -2260,9 +2269,11 @@ type FollowRequest struct {
 	StoreCursors bool `protobuf:"varint,30,opt,name=store_cursors,json=storeCursors,proto3" json:"store_cursors,omitempty"`
 	// The cluster stores the cursors, and the consumer writes a key only if ChangeBatch.version is not below the key's stored version.
 	// Its shards then pass on although it has unconfirmed batches. Without this they wait until it confirms them or reopens its stream.
-	FencedSink    bool `protobuf:"varint,31,opt,name=fenced_sink,json=fencedSink,proto3" json:"fenced_sink,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FencedSink bool `protobuf:"varint,31,opt,name=fenced_sink,json=fencedSink,proto3" json:"fenced_sink,omitempty"`
+	// As in DiffRequest.
+	FormerPrefixes [][]byte `protobuf:"bytes,40,rep,name=former_prefixes,json=formerPrefixes,proto3" json:"former_prefixes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FollowRequest) Reset() {
@@ -2398,6 +2409,13 @@ func (x *FollowRequest) GetFencedSink() bool {
 		return x.FencedSink
 	}
 	return false
+}
+
+func (x *FollowRequest) GetFormerPrefixes() [][]byte {
+	if x != nil {
+		return x.FormerPrefixes
+	}
+	return nil
 }
 
 type ChangeBatch struct {
@@ -2811,7 +2829,7 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"old_values\x18\x06 \x01(\fR\toldValues\x12*\n" +
 	"\x11old_value_lengths\x18\a \x03(\rR\x0foldValueLengths\x12\x16\n" +
 	"\x06depths\x18\b \x03(\rR\x06depths\x12'\n" +
-	"\x0fexpired_indexes\x18\t \x03(\rR\x0eexpiredIndexes\"\xc0\x01\n" +
+	"\x0fexpired_indexes\x18\t \x03(\rR\x0eexpiredIndexes\"\xe9\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2821,13 +2839,14 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"old_values\x18\x06 \x01(\bR\toldValues\x12\x1f\n" +
 	"\vuse_columns\x18\a \x01(\bR\n" +
-	"useColumns\"\xc0\x01\n" +
+	"useColumns\x12'\n" +
+	"\x0fformer_prefixes\x18( \x03(\fR\x0eformerPrefixes\"\xc0\x01\n" +
 	"\fDiffResponse\x12-\n" +
 	"\achanges\x18\x01 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
-	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xef\x03\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\x98\x04\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2848,7 +2867,8 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"keep_alive\x18\r \x01(\bR\tkeepAlive\x12#\n" +
 	"\rstore_cursors\x18\x1e \x01(\bR\fstoreCursors\x12\x1f\n" +
 	"\vfenced_sink\x18\x1f \x01(\bR\n" +
-	"fencedSink\"\x81\x03\n" +
+	"fencedSink\x12'\n" +
+	"\x0fformer_prefixes\x18( \x03(\fR\x0eformerPrefixes\"\x81\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\achanges\x18\x02 \x03(\v2\x13.rootdiff.v1.ChangeR\achanges\x12'\n" +

@@ -1909,6 +1909,17 @@ func (m *DiffRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerPrefixes) > 0 {
+		for iNdEx := len(m.FormerPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerPrefixes[iNdEx])
+			copy(dAtA[i:], m.FormerPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.UseColumns {
 		i--
 		if m.UseColumns {
@@ -2078,6 +2089,17 @@ func (m *FollowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerPrefixes) > 0 {
+		for iNdEx := len(m.FormerPrefixes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FormerPrefixes[iNdEx])
+			copy(dAtA[i:], m.FormerPrefixes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerPrefixes[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.FencedSink {
 		i--
@@ -3233,6 +3255,12 @@ func (m *DiffRequest) SizeVT() (n int) {
 	if m.UseColumns {
 		n += 2
 	}
+	if len(m.FormerPrefixes) > 0 {
+		for _, b := range m.FormerPrefixes {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3331,6 +3359,12 @@ func (m *FollowRequest) SizeVT() (n int) {
 	}
 	if m.FencedSink {
 		n += 3
+	}
+	if len(m.FormerPrefixes) > 0 {
+		for _, b := range m.FormerPrefixes {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8382,6 +8416,37 @@ func (m *DiffRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UseColumns = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerPrefixes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerPrefixes = append(m.FormerPrefixes, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9070,6 +9135,37 @@ func (m *FollowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FencedSink = bool(v != 0)
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerPrefixes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerPrefixes = append(m.FormerPrefixes, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

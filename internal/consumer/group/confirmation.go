@@ -129,6 +129,6 @@ func replacePrefixes(cursor string, prefixes [][]byte) string {
 	if err != nil {
 		return ""
 	}
-	info.Prefixes, info.ArePrefixesHashed = prefixes, false
+	info.SetFilter(prefixes)
 	return string(info.GetCursor())
 }

@@ -130,8 +130,10 @@ func (q *query) takeShards() (shards []uint32) {
 	return shards
 }
 
-func (q *query) takePrefixes() (prefixes [][]byte) {
-	for _, prefix := range q.takeAll("prefix") {
+func (q *query) takePrefixes() [][]byte { return q.takeFilter("prefix") }
+
+func (q *query) takeFilter(name string) (prefixes [][]byte) {
+	for _, prefix := range q.takeAll(name) {
 		prefixes = append(prefixes, []byte(prefix))
 	}
 	return prefixes

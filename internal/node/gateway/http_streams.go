@@ -60,7 +60,7 @@ func (e *httpCall) writeLines(lines []byte) error {
 func (g *Gateway) serveDiff(e *httpCall) error {
 	request := &rootdiffv1.DiffRequest{
 		Shard: uint32(e.query.parseNumber("shard", e.pathArgument, 32)), From: e.query.takeString("from"), To: e.query.takeString("to"),
-		Prefixes: e.query.takePrefixes(), KeysOnly: e.query.takeBool("keys_only"), OldValues: e.query.takeBool("old_values"),
+		Prefixes: e.query.takePrefixes(), FormerPrefixes: e.query.takeFilter("former_prefix"), KeysOnly: e.query.takeBool("keys_only"), OldValues: e.query.takeBool("old_values"),
 	}
 	e.takeCompression()
 	if err := e.query.finish(); err != nil {
@@ -176,7 +176,7 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 	q := &e.query
 	request := &rootdiffv1.FollowRequest{
 		Shards: q.takeShards(), PartitionIndex: uint32(q.takeNumber("partition_index", 32)), PartitionCount: uint32(q.takeNumber("partition_count", 32)),
-		Prefixes: q.takePrefixes(), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
+		Prefixes: q.takePrefixes(), FormerPrefixes: q.takeFilter("former_prefix"), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
 		Group: q.takeString("group"), Member: q.takeString("member"), KeepAlive: q.takeBool("keep_alive"),
 		StoreCursors: q.takeBool("store_cursors"), FencedSink: q.takeBool("fenced_sink"),

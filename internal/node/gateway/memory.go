@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
@@ -35,8 +36,6 @@ const (
 	shortFilterBytes    = 64
 	// shortKeyBytes is the part of a key in a cursor that is not charged, so that usual follows reserve nothing while they run.
 	shortKeyBytes = 256
-	// hashedPrefixBytes is the size of a prefix in the cursor of a long filter.
-	hashedPrefixBytes = 18
 	// groupCursorCount is the number of cursors that a group's member keeps per assigned shard.
 	groupCursorCount = 3
 	// maxEscapeFactor is the size of a control character in JSON.
@@ -136,12 +135,19 @@ func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account,
 		return 0, err
 	}
 	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
-	cursorPrefixBytes := prefixBytes
-	if prefixBytes > wire.MaxCursorPrefixBytes {
-		cursorPrefixBytes = len(selection.Prefixes) * hashedPrefixBytes
-	}
-	cursorBytes = base64.RawURLEncoding.EncodedLen(max(cursorPrefixBytes+2*len(selection.Prefixes)-shortFilterBytes, 0))
+	cursorBytes = base64.RawURLEncoding.EncodedLen(max(min(prefixBytes+len(selection.Prefixes), wire.MaxCursorFilterBytes)-shortFilterBytes, 0))
 	return cursorBytes, account.ReserveResident(admission.StreamOverheadBytes + len(shards)*(streamBytesPerShard+cursorCount*cursorBytes) + prefixBytes)
+}
+
+// reserveRequestCursors charges what reserveStream does not cover of a follow's request: its former prefixes, and the long cursors of
+// earlier releases.
+func reserveRequestCursors(account *admission.Account, request *rootdiffv1.FollowRequest) error {
+	const shortCursorBytes = 2 * wire.MaxCursorFilterBytes
+	byteCount := keyspace.SumPrefixBytes(request.FormerPrefixes)
+	for _, cursor := range request.Cursors {
+		byteCount += max(len(cursor)-shortCursorBytes, 0)
+	}
+	return account.ReserveResident(byteCount)
 }
 
 // keyCursorCharges holds, by shard, what a follow has reserved for a diff that has paused at a long key.

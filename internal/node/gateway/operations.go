@@ -179,7 +179,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 	principal := auth.GetPrincipal(ctx)
 	options := client.DiffOptions{
 		Shard: request.Shard, From: client.Cursor(request.From), To: client.Cursor(request.To),
-		Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
+		Prefixes: request.Prefixes, FormerPrefixes: request.FormerPrefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues,
 	}
 	if err := principal.CheckFilter(auth.Read, options.Prefixes); err != nil {
 		return err
@@ -270,6 +270,9 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 		}
 	}
 	cursorBytes, err := g.reserveStream(ctx, sink.account, getFollowedShards(request), initialCursorCount)
+	if err == nil {
+		err = reserveRequestCursors(sink.account, request)
+	}
 	if err != nil {
 		return err
 	}
@@ -285,7 +288,7 @@ func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowR
 	return g.runStream(ctx, sink, streamChunkBytes, func(ctx context.Context, outbox *outbox) error {
 		options := client.FollowOptions{
 			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
-			Prefixes: request.Prefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
+			Prefixes: request.Prefixes, FormerPrefixes: request.FormerPrefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
 			AllowResnapshot: request.AllowResnapshot, ConsumerName: principal.QualifyConsumerName(request.ConsumerName), DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
 			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
 		}

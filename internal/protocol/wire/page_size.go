@@ -13,8 +13,12 @@ const (
 	MaxPageBytes = 2 << 20
 )
 
-// MaxCursorPrefixBytes is the size of a filter above which a cursor has the hashes of its prefixes.
-const MaxCursorPrefixBytes = 16 << 10
+const (
+	// MaxCursorFilterBytes is the size of a filter, with one more byte per prefix, above which a cursor has its digest.
+	MaxCursorFilterBytes = 256
+	// MaxCursorPrefixBytes is the size of the longest prefixes in a cursor of an earlier release.
+	MaxCursorPrefixBytes = 16 << 10
+)
 
 // GetNextPageBytes returns the size of the page that follows one of pageBytes.
 func GetNextPageBytes(pageBytes int) int {
