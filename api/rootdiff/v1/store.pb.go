@@ -2608,6 +2608,131 @@ func (x *FollowResponse) GetAssignments() []*Assignment {
 	return nil
 }
 
+type PollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// With stored cursors, its cursors are those of the last response's batches, which it confirms.
+	Follow *FollowRequest `protobuf:"bytes,1,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The longest wait for a change, up to 5 minutes. The default is 30 s.
+	WaitMs        *uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRequest) Reset() {
+	*x = PollRequest{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRequest) ProtoMessage() {}
+
+func (x *PollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
+func (*PollRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PollRequest) GetFollow() *FollowRequest {
+	if x != nil {
+		return x.Follow
+	}
+	return nil
+}
+
+func (x *PollRequest) GetWaitMs() uint32 {
+	if x != nil && x.WaitMs != nil {
+		return *x.WaitMs
+	}
+	return 0
+}
+
+type PollResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Batches []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
+	// Unset if the node has no recent one.
+	Heartbeat *Heartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	// Set if a group member's shards have changed. It holds once the batches are applied.
+	Assignment *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
+	// Every shard has caught up, although it may have had no batch because nothing has changed since its cursor.
+	CaughtUp      bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollResponse) Reset() {
+	*x = PollResponse{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollResponse) ProtoMessage() {}
+
+func (x *PollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
+func (*PollResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *PollResponse) GetBatches() []*ChangeBatch {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *PollResponse) GetHeartbeat() *Heartbeat {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
+func (x *PollResponse) GetAssignment() *Assignment {
+	if x != nil {
+		return x.Assignment
+	}
+	return nil
+}
+
+func (x *PollResponse) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
 type Assignment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -2619,7 +2744,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2756,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2769,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Assignment) GetShards() []uint32 {
@@ -2885,11 +3010,23 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x129\n" +
-	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"<\n" +
+	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"k\n" +
+	"\vPollRequest\x122\n" +
+	"\x06follow\x18\x01 \x01(\v2\x1a.rootdiff.v1.FollowRequestR\x06follow\x12\x1c\n" +
+	"\await_ms\x18\x02 \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
+	"\n" +
+	"\b_wait_ms\"\xce\x01\n" +
+	"\fPollResponse\x122\n" +
+	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x127\n" +
+	"\n" +
+	"assignment\x18\x03 \x01(\v2\x17.rootdiff.v1.AssignmentR\n" +
+	"assignment\x12\x1b\n" +
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\"<\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\tR\x06member2\xaa\x06\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member2\xe7\x06\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +
@@ -2904,7 +3041,8 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x06Locate\x12\x1a.rootdiff.v1.LocateRequest\x1a\x1b.rootdiff.v1.LocateResponse\x12@\n" +
 	"\x05Watch\x12\x19.rootdiff.v1.WatchRequest\x1a\x1a.rootdiff.v1.WatchResponse0\x01\x12=\n" +
 	"\x04Diff\x12\x18.rootdiff.v1.DiffRequest\x1a\x19.rootdiff.v1.DiffResponse0\x01\x12C\n" +
-	"\x06Follow\x12\x1a.rootdiff.v1.FollowRequest\x1a\x1b.rootdiff.v1.FollowResponse0\x01BBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
+	"\x06Follow\x12\x1a.rootdiff.v1.FollowRequest\x1a\x1b.rootdiff.v1.FollowResponse0\x01\x12;\n" +
+	"\x04Poll\x12\x18.rootdiff.v1.PollRequest\x1a\x19.rootdiff.v1.PollResponseBBZ@github.com/fourwinds-freight/rootdiff/api/rootdiff/v1;rootdiffv1b\x06proto3"
 
 var (
 	file_api_rootdiff_v1_store_proto_rawDescOnce sync.Once
@@ -2919,7 +3057,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -2957,7 +3095,9 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*FollowRequest)(nil),      // 33: rootdiff.v1.FollowRequest
 	(*ChangeBatch)(nil),        // 34: rootdiff.v1.ChangeBatch
 	(*FollowResponse)(nil),     // 35: rootdiff.v1.FollowResponse
-	(*Assignment)(nil),         // 36: rootdiff.v1.Assignment
+	(*PollRequest)(nil),        // 36: rootdiff.v1.PollRequest
+	(*PollResponse)(nil),       // 37: rootdiff.v1.PollResponse
+	(*Assignment)(nil),         // 38: rootdiff.v1.Assignment
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -2987,36 +3127,42 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	30, // 24: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
 	34, // 25: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
 	27, // 26: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	36, // 27: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
-	4,  // 28: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 29: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 30: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 31: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	12, // 32: rootdiff.v1.Store.History:input_type -> rootdiff.v1.HistoryRequest
-	17, // 33: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
-	11, // 34: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	21, // 35: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	23, // 36: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	25, // 37: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	31, // 38: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	33, // 39: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	8,  // 40: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 41: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 42: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 43: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	13, // 44: rootdiff.v1.Store.History:output_type -> rootdiff.v1.KeyVersion
-	19, // 45: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
-	15, // 46: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	22, // 47: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	24, // 48: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	28, // 49: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	32, // 50: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	35, // 51: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	40, // [40:52] is the sub-list for method output_type
-	28, // [28:40] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	38, // 27: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
+	33, // 28: rootdiff.v1.PollRequest.follow:type_name -> rootdiff.v1.FollowRequest
+	34, // 29: rootdiff.v1.PollResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	27, // 30: rootdiff.v1.PollResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	38, // 31: rootdiff.v1.PollResponse.assignment:type_name -> rootdiff.v1.Assignment
+	4,  // 32: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 33: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 34: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 35: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	12, // 36: rootdiff.v1.Store.History:input_type -> rootdiff.v1.HistoryRequest
+	17, // 37: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
+	11, // 38: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	21, // 39: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	23, // 40: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	25, // 41: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	31, // 42: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	33, // 43: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	36, // 44: rootdiff.v1.Store.Poll:input_type -> rootdiff.v1.PollRequest
+	8,  // 45: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 46: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 47: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	10, // 48: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	13, // 49: rootdiff.v1.Store.History:output_type -> rootdiff.v1.KeyVersion
+	19, // 50: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
+	15, // 51: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	22, // 52: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	24, // 53: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	28, // 54: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	32, // 55: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	35, // 56: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	37, // 57: rootdiff.v1.Store.Poll:output_type -> rootdiff.v1.PollResponse
+	45, // [45:58] is the sub-list for method output_type
+	32, // [32:45] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -3029,13 +3175,14 @@ func file_api_rootdiff_v1_store_proto_init() {
 		(*Condition_Present)(nil),
 		(*Condition_ValueHash)(nil),
 	}
+	file_api_rootdiff_v1_store_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,7 @@ const (
 	Store_Watch_FullMethodName      = "/rootdiff.v1.Store/Watch"
 	Store_Diff_FullMethodName       = "/rootdiff.v1.Store/Diff"
 	Store_Follow_FullMethodName     = "/rootdiff.v1.Store/Follow"
+	Store_Poll_FullMethodName       = "/rootdiff.v1.Store/Poll"
 )
 
 // StoreClient is the client API for Store service.
@@ -62,6 +63,8 @@ type StoreClient interface {
 	Diff(ctx context.Context, in *DiffRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DiffResponse], error)
 	// Follow streams a snapshot and then diffs indefinitely.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowResponse], error)
+	// Poll returns the next batches of a follow. Nothing is sent ahead, so a slow consumer skips states.
+	Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*PollResponse, error)
 }
 
 type storeClient struct {
@@ -246,6 +249,16 @@ func (c *storeClient) Follow(ctx context.Context, in *FollowRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_FollowClient = grpc.ServerStreamingClient[FollowResponse]
 
+func (c *storeClient) Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*PollResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PollResponse)
+	err := c.cc.Invoke(ctx, Store_Poll_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -275,6 +288,8 @@ type StoreServer interface {
 	Diff(*DiffRequest, grpc.ServerStreamingServer[DiffResponse]) error
 	// Follow streams a snapshot and then diffs indefinitely.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FollowResponse]) error
+	// Poll returns the next batches of a follow. Nothing is sent ahead, so a slow consumer skips states.
+	Poll(context.Context, *PollRequest) (*PollResponse, error)
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -320,6 +335,9 @@ func (UnimplementedStoreServer) Diff(*DiffRequest, grpc.ServerStreamingServer[Di
 }
 func (UnimplementedStoreServer) Follow(*FollowRequest, grpc.ServerStreamingServer[FollowResponse]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
+}
+func (UnimplementedStoreServer) Poll(context.Context, *PollRequest) (*PollResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Poll not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -516,6 +534,24 @@ func _Store_Follow_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Store_FollowServer = grpc.ServerStreamingServer[FollowResponse]
 
+func _Store_Poll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PollRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Poll(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Poll_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Poll(ctx, req.(*PollRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -546,6 +582,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _Store_Locate_Handler,
+		},
+		{
+			MethodName: "Poll",
+			Handler:    _Store_Poll_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

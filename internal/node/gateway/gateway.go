@@ -2,7 +2,7 @@
 // an embedded Go client.
 //
 // That client has the node's own rights. Both protocols therefore reach it only through the functions
-// in operations.go, which authorize each request with the auth.Principal of its context.
+// in operations.go and follow.go, which authorize each request with the auth.Principal of its context.
 package gateway
 
 import (
@@ -46,6 +46,7 @@ type Gateway struct {
 	memberCount    atomic.Int64
 	memberLifetime context.Context
 	endMembers     context.CancelCauseFunc
+	parkedPolls    parkedSessions
 	// pendingWriteBytes is the size of the keys and values of the unanswered writes.
 	pendingWriteBytes atomic.Int64
 	// pendingDecodedBytes adds the memory of their decoded operations.

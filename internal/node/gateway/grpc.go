@@ -212,7 +212,12 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		},
 		send: newSendFunction(stream, account, dataPolicy),
 	}
-	return convertError(s.gateway.followChanges(stream.Context(), request, sink, func(buffer []byte, batch *client.Batch) []byte {
+	return convertError(s.gateway.followChanges(stream.Context(), request, sink, newBatchMessageEncoder(request)))
+}
+
+// newBatchMessageEncoder returns a function that appends a batch as a field of a FollowResponse or a PollResponse.
+func newBatchMessageEncoder(request *rootdiffv1.FollowRequest) batchEncoder {
+	return func(buffer []byte, batch *client.Batch) []byte {
 		message := &rootdiffv1.ChangeBatch{
 			Shard: batch.Shard, PreviousCursor: string(batch.PreviousCursor), Cursor: string(batch.Cursor),
 			SnapshotBegin: batch.SnapshotBegin, SnapshotEnd: batch.SnapshotEnd, CaughtUp: batch.CaughtUp, Depth: uint32(batch.Depth), Version: batch.Version,
@@ -223,7 +228,7 @@ func (s storeServer) Follow(request *rootdiffv1.FollowRequest, stream grpc.Serve
 		encoded := batchFields.appendChanges(rpc.AppendMessage(bulkencode.GrowForChanges(nil, batch.Changes), message), batch.Changes, request.UseColumns)
 		defer rpc.RecycleBuffer(encoded)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
-	}))
+	}
 }
 
 // newSendFunction returns a function that takes ownership of an encoded message and sends it on stream.

@@ -57,6 +57,7 @@ var (
 		"/v1/shards":  {http.MethodGet: (*Gateway).serveShards},
 		"/v1/locate":  {http.MethodGet: (*Gateway).serveLocate},
 		"/v1/watch":   {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
+		"/v1/poll":    {http.MethodPost: (*Gateway).servePoll},
 		"/v1/confirm": {http.MethodPost: (*Gateway).serveConfirm},
 		"/v1/follow":  {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
 	}

@@ -169,20 +169,23 @@ func (g *Gateway) serveWatch(e *httpCall) error {
 	})
 }
 
-func (g *Gateway) serveFollow(e *httpCall) error {
-	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
-		return err
-	}
-	q := &e.query
-	request := &rootdiffv1.FollowRequest{
+func (q *query) takeFollowRequest() *rootdiffv1.FollowRequest {
+	return &rootdiffv1.FollowRequest{
 		Shards: q.takeShards(), PartitionIndex: uint32(q.takeNumber("partition_index", 32)), PartitionCount: uint32(q.takeNumber("partition_count", 32)),
 		Prefixes: q.takePrefixes(), FormerPrefixes: q.takeFilter("former_prefix"), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
 		Group: q.takeString("group"), Member: q.takeString("member"), KeepAlive: q.takeBool("keep_alive"),
 		StoreCursors: q.takeBool("store_cursors"), FencedSink: q.takeBool("fenced_sink"),
 	}
+}
+
+func (g *Gateway) serveFollow(e *httpCall) error {
+	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
+		return err
+	}
+	request := e.query.takeFollowRequest()
 	e.takeCompression()
-	if err := q.finish(); err != nil {
+	if err := e.query.finish(); err != nil {
 		return err
 	}
 	if request.Group != "" {

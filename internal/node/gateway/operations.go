@@ -3,12 +3,10 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
@@ -249,91 +247,6 @@ func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchReque
 		options.OnHeartbeat = outbox.setHeartbeat
 		return g.client.Watch(ctx, options, func(ctx context.Context, doorbells []client.Doorbell) error {
 			return outbox.appendData(ctx, func(buffer []byte) []byte { return encode(buffer, doorbells) })
-		})
-	})
-}
-
-func getFollowedShards(request *rootdiffv1.FollowRequest) wire.ShardSelection {
-	return wire.ShardSelection{Shards: request.Shards, PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount, Prefixes: request.Prefixes}
-}
-
-func (g *Gateway) followChanges(ctx context.Context, request *rootdiffv1.FollowRequest, sink streamSink, encode func([]byte, *client.Batch) []byte) error {
-	principal := auth.GetPrincipal(ctx)
-	if err := principal.CheckFilter(auth.Read, request.Prefixes); err != nil {
-		return err
-	}
-	cursorCount, initialCursorCount := 1, 1
-	if request.Group != "" {
-		cursorCount, initialCursorCount = groupCursorCount, 0
-		if err := principal.CheckGroup(request.Group, request.Prefixes); err != nil {
-			return err
-		}
-	}
-	cursorBytes, err := g.reserveStream(ctx, sink.account, getFollowedShards(request), initialCursorCount)
-	if err == nil {
-		err = reserveRequestCursors(sink.account, request)
-	}
-	if err != nil {
-		return err
-	}
-	cursors, err := indexCursors(request.Cursors)
-	if err != nil {
-		return err
-	}
-	for _, cursor := range cursors {
-		if err := authorizeCursor(principal, cursor); err != nil {
-			return err
-		}
-	}
-	return g.runStream(ctx, sink, streamChunkBytes, func(ctx context.Context, outbox *outbox) error {
-		options := client.FollowOptions{
-			Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
-			Prefixes: request.Prefixes, FormerPrefixes: request.FormerPrefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
-			AllowResnapshot: request.AllowResnapshot, ConsumerName: principal.QualifyConsumerName(request.ConsumerName), DeferConfirmation: true, OnHeartbeat: outbox.setHeartbeat,
-			LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return cursors, nil },
-		}
-		if request.Group != "" || request.Member != "" || request.KeepAlive || request.StoreCursors || request.FencedSink {
-			var cancel context.CancelCauseFunc
-			ctx, cancel = wait.BindContext(ctx, g.memberLifetime, func() error { return context.Cause(g.memberLifetime) })
-			defer cancel(nil)
-			g.memberCount.Add(1)
-			defer g.memberCount.Add(-1)
-			connection := sink.account.FindConnection()
-			go endWhenUnreachable(ctx, connection, cancel)
-			options.OnError = func(err error) {
-				if _, isBlocked := errors.AsType[*client.BlockedGroupError](err); isBlocked {
-					outbox.addWarning(err.Error())
-				} else {
-					g.logger.Warn("a group member is retrying", "group", request.Group, "error", err)
-				}
-			}
-			assignedCount := 0
-			if err := addGroupOptions(&options, request, connection, cancel, func(assignment *rootdiffv1.Assignment) error {
-				err := sink.account.ReserveResident((len(assignment.Shards) - assignedCount) * groupCursorCount * cursorBytes)
-				if err != nil {
-					return err
-				}
-				assignedCount = len(assignment.Shards)
-				return outbox.appendData(ctx, func(buffer []byte) []byte { return sink.appendAssignment(buffer, assignment) })
-			}); err != nil {
-				return err
-			}
-		}
-		meter, keyCharges := bulkMeter{scheduler: g.scheduler}, keyCursorCharges{}
-		return g.client.Follow(rpc.WithPageQuota(auth.ForwardQuotaName(ctx), pageQuota{sink.account, sink.isJSON}), options, func(ctx context.Context, batch *client.Batch) error {
-			err := keyCharges.updateCharge(sink.account, batch, cursorCount)
-			if err != nil {
-				return client.StopFollow(err)
-			}
-			if !batch.CaughtUp || batch.SnapshotEnd {
-				if err := meter.admitChanges(ctx, batch.Changes); err != nil {
-					return client.StopFollow(err)
-				}
-			}
-			if err := outbox.appendData(ctx, func(buffer []byte) []byte { return encode(bulkencode.GrowForChanges(buffer, batch.Changes), batch) }); err != nil {
-				return client.StopFollow(err)
-			}
-			return nil
 		})
 	})
 }

@@ -43,6 +43,7 @@ func TestGateway(t *testing.T) {
 		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
 		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges,
+		"PollSkipsStates": testPollSkipsStates, "PollSurvivesLostResponsesAndOtherNodes": testPollSurvivesLostResponsesAndOtherNodes, "PollOverGRPC": testPollOverGRPC,
 		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })

@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+// A poll's cursors alone decide its answer, so any node can serve it. Starting a follow costs a read per shard, though, and a
+// group's member must outlast a request. So the node keeps the follow as a session, which the next poll continues if it
+// has the cursors of the last response.
+
+const defaultPollWait, maxPollWait = 30 * time.Second, 5 * time.Minute
+
+// pollKey is equal for the polls that may share a session.
+type pollKey [sha256.Size]byte
+
+func computePollKey(ctx context.Context, request *rootdiffv1.FollowRequest, isJSON bool) pollKey {
+	cursors := request.Cursors
+	request.Cursors = nil
+	defer func() { request.Cursors = cursors }()
+	principal := auth.GetPrincipal(ctx)
+	encoded := fmt.Appendf(nil, "%q %d %q %q %t", principal.Name, principal.Rights, principal.Prefixes, principal.Consumers, isJSON)
+	return sha256.Sum256(rpc.AppendMessage(encoded, request))
+}
+
+func hasStoredCursors(request *rootdiffv1.FollowRequest) bool {
+	return request.Group != "" && storesCursors(request)
+}
+
+// pollBatches returns the encoded batches, and the remaining fields of the response. It may modify request.
+func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowRequest, timeout time.Duration, isJSON bool, encode batchEncoder) ([]byte, *rootdiffv1.PollResponse, error) {
+	if timeout < 0 || timeout > maxPollWait {
+		return nil, nil, newInvalidArgument("wait is %s, expected 0 to %s", timeout, maxPollWait)
+	}
+	if err := authorizeFollow(ctx, request); err != nil {
+		return nil, nil, err
+	}
+	deadline, cursors := time.Now().Add(timeout), request.Cursors
+	if hasStoredCursors(request) && len(cursors) > 0 {
+		confirmation := client.Confirmation{Group: request.Group, Prefixes: request.Prefixes}
+		for _, cursor := range cursors {
+			confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
+		}
+		if err := g.client.ConfirmCursors(ctx, confirmation); err != nil {
+			return nil, nil, err
+		}
+		request.Cursors = nil
+	}
+	session := g.parkedPolls.takeSession(computePollKey(ctx, request, isJSON), cursors)
+	for isNew := session == nil; ; isNew = true {
+		if isNew {
+			var err error
+			if session, err = g.startPollSession(ctx, request, isJSON, encode); err != nil {
+				return nil, nil, err
+			}
+		}
+		batches, response, err := session.collectResponse(ctx, deadline)
+		if err != nil {
+			// An earlier session may have ended because its own request is out of date, as when its member has gained shards.
+			if session.close(); isNew || ctx.Err() != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		// A generated member's next poll has its ID.
+		request.Member = cmp.Or(response.Assignment.GetMember(), request.Member)
+		g.parkedPolls.parkSession(session, computePollKey(ctx, request, isJSON), g.budget.GetLimitBytes())
+		return batches, response, nil
+	}
+}
+
+func (s storeServer) Poll(ctx context.Context, request *rootdiffv1.PollRequest) (*rootdiffv1.PollResponse, error) {
+	timeout := defaultPollWait
+	if request.WaitMs != nil {
+		timeout = time.Duration(*request.WaitMs) * time.Millisecond
+	}
+	// The session must not keep the memory of the message.
+	follow := proto.CloneOf(cmp.Or(request.Follow, new(rootdiffv1.FollowRequest)))
+	batches, response, err := s.gateway.pollBatches(ctx, follow, timeout, false, newBatchMessageEncoder(follow))
+	if err != nil {
+		return nil, convertError(err)
+	}
+	response.ProtoReflect().SetUnknown(batches) // They are encoded already.
+	return response, nil
+}
+
+// takeWait accepts a duration such as 500ms, or a number of seconds.
+func (q *query) takeWait() time.Duration {
+	text, found := q.takeOptional("wait")
+	if !found {
+		return defaultPollWait
+	}
+	duration := text
+	if _, err := strconv.ParseFloat(text, 64); err == nil {
+		duration += "s"
+	}
+	timeout, err := time.ParseDuration(duration)
+	if err != nil {
+		q.fail(`parameter "wait" is %q, expected a duration such as 10s`, text)
+	}
+	return timeout
+}
+
+func (g *Gateway) servePoll(e *httpCall) error {
+	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
+		return err
+	}
+	request, timeout := e.query.takeFollowRequest(), e.query.takeWait()
+	if err := e.query.finish(); err != nil {
+		return err
+	}
+	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
+	batches, response, err := g.pollBatches(e.request.Context(), request, timeout, true, func(buffer []byte, batch *client.Batch) []byte {
+		return append(jsonform.AppendBatch(buffer, batch, fields), ',')
+	})
+	if err != nil {
+		return err
+	}
+	defer rpc.RecycleBuffer(batches)
+	body := append(append(make([]byte, 0, len(batches)+128), `{"batches":[`...), bytes.TrimSuffix(batches, []byte(","))...)
+	body = strconv.AppendBool(append(body, `],"caught_up":`...), response.CaughtUp)
+	if heartbeat := response.Heartbeat; heartbeat != nil {
+		body = jsonform.AppendHeartbeat(append(body, `,"heartbeat":`...), heartbeat.StaleShards, heartbeat.ElapsedMs, heartbeat.Warning)
+	}
+	if assignment := response.Assignment; assignment != nil {
+		body = jsonform.AppendAssignment(append(body, `,"assignment":`...), assignment.Shards, assignment.Member)
+	}
+	e.writeJSON(http.StatusOK, append(body, '}'))
+	return nil
+}

@@ -1,0 +1,160 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+)
+
+type polledBatch struct {
+	Shard          uint32
+	PreviousCursor string `json:"previous_cursor"`
+	Cursor         string
+	Changes        []struct{ Kind, Key, Value string }
+}
+
+type pollResponse struct {
+	Batches    []polledBatch
+	CaughtUp   bool `json:"caught_up"`
+	Assignment *struct {
+		Shards []uint32
+		Member string
+	}
+}
+
+// poller keeps a copy by polling over HTTP.
+type poller struct {
+	parameters url.Values
+	// With hasStoredCursors, cursors are those of the last response.
+	hasStoredCursors bool
+	cursors          map[uint32]string
+	contents         map[string]string
+	changeCount      int
+}
+
+func newPoller(parameters url.Values) *poller {
+	return &poller{parameters: parameters, cursors: map[uint32]string{}, contents: map[string]string{}}
+}
+
+func (p *poller) sendPoll(f *fixture, wait string) (response pollResponse) {
+	form := maps.Clone(p.parameters)
+	form["cursor"], form["wait"] = slices.Collect(maps.Values(p.cursors)), []string{wait}
+	require.NoError(f.t, json.Unmarshal([]byte(f.send("POST /v1/poll", form.Encode()).readText()), &response))
+	return response
+}
+
+func (p *poller) applyResponse(t *testing.T, response pollResponse) {
+	if p.hasStoredCursors {
+		clear(p.cursors)
+	}
+	for _, batch := range response.Batches {
+		require.True(t, p.hasStoredCursors || p.cursors[batch.Shard] == batch.PreviousCursor)
+		for _, change := range batch.Changes {
+			_, found := p.contents[change.Key]
+			require.True(t, p.hasStoredCursors || found == (change.Kind != "add"), "%s of %s", change.Kind, change.Key)
+			p.contents[change.Key] = change.Value
+		}
+		p.cursors[batch.Shard], p.changeCount = batch.Cursor, p.changeCount+len(batch.Changes)
+	}
+	if response.Assignment != nil {
+		p.parameters.Set("member", response.Assignment.Member)
+	}
+}
+
+// pollUntil polls the fixtures in turn until the copy equals expected.
+func (p *poller) pollUntil(expected map[string]string, fixtures ...*fixture) {
+	for index := 0; !maps.Equal(expected, p.contents); index++ {
+		f := fixtures[index%len(fixtures)]
+		p.applyResponse(f.t, p.sendPoll(f, "100ms"))
+	}
+}
+
+func (f *fixture) putPolledValues(expected map[string]string, prefix string, keyCount int, value string) {
+	for index := range keyCount {
+		key := fmt.Sprint(prefix, index)
+		require.NoError(f.t, f.client.PutAsync(f.ctx, []byte(key), []byte(value), nil))
+		expected[key] = value
+	}
+	require.NoError(f.t, f.client.Flush(f.ctx))
+}
+
+func testPollSkipsStates(t *testing.T, f *fixture) {
+	const keyCount, roundCount = 20, 30
+	p, expected := newPoller(url.Values{"prefix": {"polled/"}}), map[string]string{}
+	for _, value := range []string{"snapshot", "first diff"} {
+		f.putPolledValues(expected, "polled/", keyCount, value)
+		p.pollUntil(expected, f)
+	}
+	startedAt, response := time.Now(), p.sendPoll(f, "0.2")
+	require.GreaterOrEqual(t, time.Since(startedAt), 200*time.Millisecond)
+	require.True(t, response.CaughtUp)
+	require.Empty(t, response.Batches)
+
+	p.changeCount = 0
+	for round := range roundCount {
+		f.putPolledValues(expected, "polled/", keyCount, fmt.Sprint(round))
+		time.Sleep(10 * time.Millisecond)
+	}
+	p.pollUntil(expected, f)
+	require.LessOrEqual(t, p.changeCount, 4*keyCount)
+}
+
+func testPollSurvivesLostResponsesAndOtherNodes(t *testing.T, f *fixture) {
+	other := newFixture(t, f.client, auth.Unrestricted)
+	for name, parameters := range map[string]url.Values{
+		"alone": {}, "own": {"group": {"polled-own"}, "member": {"1"}}, "stored": {"group": {"polled-stored"}},
+	} {
+		prefix, expected := "repolled-"+name+"/", map[string]string{}
+		parameters.Set("prefix", prefix)
+		p := newPoller(parameters)
+		p.hasStoredCursors = name == "stored"
+		for round := range 3 {
+			// The first round exceeds one response.
+			f.putPolledValues(expected, prefix, 40, fmt.Sprint(round, strings.Repeat("v", 20_000/(round+1))))
+			for round > 0 {
+				response := p.sendPoll(f, "10s")
+				if slices.ContainsFunc(response.Batches, func(batch polledBatch) bool { return len(batch.Changes) > 0 }) {
+					break // It is lost.
+				}
+				p.applyResponse(t, response)
+			}
+			if name == "alone" {
+				p.pollUntil(expected, f, other)
+			} else {
+				p.pollUntil(expected, f)
+			}
+		}
+	}
+}
+
+func testPollOverGRPC(t *testing.T, f *fixture) {
+	request := &rootdiffv1.PollRequest{Follow: &rootdiffv1.FollowRequest{Prefixes: [][]byte{[]byte("{grpc-polled}")}, OldValues: true}}
+	for index, value := range []string{"1", "2", "3"} {
+		f.putValue("{grpc-polled}key", value)
+		response, err := f.store.Poll(f.ctx, request)
+		require.NoError(t, err)
+		batch := response.Batches[len(response.Batches)-1]
+		require.Equal(t, []any{value, []string{"", "1", "2"}[index], true}, []any{string(batch.Changes[0].Value), string(batch.Changes[0].OldValue), response.CaughtUp})
+		request.Follow.Cursors = []string{batch.Cursor}
+	}
+	request.WaitMs, request.Follow.OldValues = proto.Uint32(0), false
+	response, err := f.store.Poll(f.ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, []any{0, true}, []any{len(response.Batches), response.CaughtUp})
+
+	for _, form := range []string{"wait=soon", "wait=-1", "wait=6m", "cursor=damaged", "prefix=wider&cursor=" + request.Follow.Cursors[0], "member=1"} {
+		f.send("POST /v1/poll", form).requireError(http.StatusBadRequest, "invalid_argument")
+	}
+}
