@@ -17,6 +17,11 @@ const (
 	resubscribeDelay = time.Second
 	// Each shard extends the progress interval by progressCost, which keeps a follower without changes at 1.6 KB/s.
 	progressCost = 30 * time.Millisecond
+	// A follower is sparse if it has prefixes and more than maxDenseShardCount shards. Most of its pages would be empty, and those of
+	// thousands of such followers would keep a cluster overloaded. So its shards repeat a join that fails because of a node.
+	maxDenseShardCount  = 16
+	maxJoinFailureCount = 20
+	joinRetryDelay      = 250 * time.Millisecond
 )
 
 // pushState is the life cycle of a shard in a subscription.
@@ -45,6 +50,8 @@ type shardPushes struct {
 	// diffBytes is the size of the diff in progress, or else of the last one, up to wire.MaxPushBytes.
 	diffBytes int32
 	pushState pushState
+	// joinFailureCount counts the joins since the last push or page.
+	joinFailureCount uint8
 	// hasWithheldBatch is true if the reader has advanced without a batch.
 	hasWithheldBatch bool
 }
@@ -81,13 +88,17 @@ func (f *follower) canJoin(shard *followedShard) bool {
 		shard.diffBytes <= wire.MaxPushBytes/2 && !f.options.FencedSink && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
 }
 
+func (f *follower) isSparse(shard *followedShard) bool {
+	return len(f.shards) > maxDenseShardCount && len(shard.reader.selection.prefixes) > 0
+}
+
 // startPushes applies to a shard that needs a page, and does nothing if it should get one.
 func (f *follower) startPushes(shard *followedShard) {
 	if !f.canJoin(shard) {
 		return
 	}
 	pushes, reader := &f.cluster.pushes, &shard.reader
-	route, found := pushes.selectRoute(reader.shard, reader.slot)
+	route, found := pushes.selectRoute(reader.shard, reader.slot, f.isSparse(shard))
 	s := f.pushSubscriptions[route]
 	if found && s == nil {
 		s = pushes.subscribe(route, reader, min(time.Duration(len(f.shards))*progressCost, f.getMaxCursorDelay()), f)
@@ -107,28 +118,35 @@ func (f *follower) startPushes(shard *followedShard) {
 func (f *follower) stopPushes(shard *followedShard) {
 	if s := shard.pushSubscription; s != nil {
 		f.cluster.pushes.sendShardRequest(s, &wire.PushShardRequest{PushAddress: wire.PushAddress{SubscriptionID: s.id, Shard: shard.reader.shard}})
-		f.leaveSubscription(shard, false)
+		f.leaveSubscription(shard, wire.PushRefused)
 	}
 	f.discardQueuedPushes(shard)
 }
 
-// leaveSubscription lets shard join another at once if mayMove and it has had a push, which guarantees progress.
-func (f *follower) leaveSubscription(shard *followedShard, mayMove bool) {
-	if !mayMove || shard.pushState != pushActive {
-		shard.resubscribeAt = getMonotonicTime() + wait.AddJitter(resubscribeDelay)
+// leaveSubscription lets shard join another replica if its own was unavailable and it has had a push, which guarantees progress.
+func (f *follower) leaveSubscription(shard *followedShard, kind wire.PushKind) {
+	switch {
+	case kind == wire.PushUnavailable && shard.pushState == pushActive:
+		shard.joinFailureCount = 0
+	case kind == wire.PushUnavailable && f.isSparse(shard) && shard.joinFailureCount < maxJoinFailureCount:
+		if shard.joinFailureCount++; shard.joinFailureCount > 1 {
+			f.pauseShard(shard, wait.AddJitter(joinRetryDelay))
+		}
+	default:
+		shard.resubscribeAt, shard.joinFailureCount = getMonotonicTime()+wait.AddJitter(resubscribeDelay), 0
 	}
 	f.setPushState(shard, pushOff)
 }
 
-func (f *follower) endSubscription(s *pushSubscription, isNodeLate bool) {
+func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index := 0; index < len(f.shards) && s.shardCount > 0; index++ {
 		if shard := &f.shards[index]; shard.pushSubscription == s {
-			if isNodeLate {
+			if isNodeSilent {
 				f.cluster.avoidPageReplica(shard.reader.shard, s.nodeID)
 			}
-			f.leaveSubscription(shard, true)
+			f.leaveSubscription(shard, kind)
 			f.enqueueShard(shard)
 		}
 	}
@@ -156,7 +174,7 @@ func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder) err
 			if push.Kind == wire.PushUnavailable {
 				f.cluster.avoidPageReplica(push.Shard, s.nodeID)
 			}
-			f.leaveSubscription(shard, push.Kind == wire.PushUnavailable)
+			f.leaveSubscription(shard, push.Kind)
 			f.enqueueShard(shard)
 		case push.FromGeneration != shard.pushedGeneration || push.To.Generation <= push.FromGeneration:
 			return wire.ErrMalformed

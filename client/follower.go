@@ -512,9 +512,13 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 }
 
 func (f *follower) retryRead(shard *followedShard) {
-	shard.isBackingOff = true
 	shard.readFailureCount++
-	f.runLater(wait.GetBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond), func() {
+	f.pauseShard(shard, wait.GetBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond))
+}
+
+func (f *follower) pauseShard(shard *followedShard, delay time.Duration) {
+	shard.isBackingOff = true
+	f.runLater(delay, func() {
 		shard.isBackingOff = false
 		f.enqueueShard(shard)
 	})

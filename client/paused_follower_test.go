@@ -23,7 +23,7 @@ func (c *pushCounter) receivePushes(_ *pushSubscription, decoder *wire.Decoder) 
 	return nil
 }
 
-func (c *pushCounter) endSubscription(*pushSubscription, bool) { c.endCount++ }
+func (c *pushCounter) endSubscription(*pushSubscription, wire.PushKind, bool) { c.endCount++ }
 
 func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,8 +19,9 @@ const (
 	// maxHeartbeatDelay is how long a stream's next message may be overdue.
 	maxHeartbeatDelay = 4 * monitorInterval
 	// A subscription ends after about maxSubscriptionIdleTime without a push, so that an idle cluster sends no heartbeats. One on a
-	// fallback replica ends after that time in any case.
+	// fallback replica ends after that time in any case. A stream ends maxStreamIdleTime after its last subscription.
 	maxSubscriptionIdleTime = idlePrimaryStreamTicks * monitorInterval
+	maxStreamIdleTime       = idleStreamTicks * monitorInterval
 	// maxPushRequestCount and maxPushRequestBytes keep a message below a node's limits.
 	maxPushRequestCount = 256
 	maxPushRequestBytes = messageBytes
@@ -40,13 +42,15 @@ type pushHub struct {
 	streams map[uint32]*pushStream
 	// failedAt holds when each node's last stream failed.
 	failedAt map[uint32]time.Duration
+	// checkAt is the first tick at which a stream can be late, or 0 without streams. The others touch no stream.
+	checkAt atomic.Int64
 }
 
 type pushStream struct {
 	nodeID        uint32
+	address       string
 	cancel        context.CancelFunc
 	subscriptions map[uint64]*pushSubscription
-	idleTickCount int
 
 	// call is nil until the stream is open. unsent waits for it, and for the goroutine that runs while isSending.
 	call      grpc.ClientStream
@@ -56,10 +60,10 @@ type pushStream struct {
 	unsentBytes int
 
 	clock relayClock
-	// builtAt is when the node built the last message, and heartbeatInterval when the next is due. With that message, the
-	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets both times.
-	builtAt, confirmedAt time.Time
-	heartbeatInterval    time.Duration
+	// The last message was built at builtAt and arrived at receivedAt, and the next is due after heartbeatInterval. With it, the
+	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets all three times.
+	builtAt, receivedAt, confirmedAt time.Time
+	heartbeatInterval                time.Duration
 	// probe is a request for an empty diff of one of the node's shards, without an ID.
 	probe *rootdiffv1.PageRead
 }
@@ -68,8 +72,8 @@ type pushStream struct {
 type pushReceiver interface {
 	// receivePushes reads the pushes of s that come next in decoder, of which there is at least one. It must not retain their bytes.
 	receivePushes(s *pushSubscription, decoder *wire.Decoder) error
-	// endSubscription follows the removal of s from its stream.
-	endSubscription(s *pushSubscription, isNodeLate bool)
+	// endSubscription follows the removal of s from its stream. kind is as if the node had ended each shard.
+	endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool)
 }
 
 // pushSubscription is the shards that one follower gets from one node.
@@ -78,8 +82,8 @@ type pushSubscription struct {
 	id       uint64
 	stream   *pushStream
 	receiver pushReceiver
-	// remainingTickCount, which the hub's mutex guards, runs out after maxSubscriptionIdleTime.
-	remainingTickCount int
+	// expiresAt is guarded by the hub's mutex.
+	expiresAt time.Time
 
 	// The receiver owns the remaining fields. isConfirmed is set by updateConfirmations.
 	shardCount  int
@@ -94,28 +98,34 @@ type pushRoute struct {
 	slot       SlotID
 }
 
-// selectRoute returns the replica that would serve a page of shard, without those whose stream has recently failed.
-func (h *pushHub) selectRoute(shard uint32, slot SlotID) (route pushRoute, found bool) {
+// selectRoute returns the replica that would serve a page of shard, without those whose stream has recently failed. If it
+// acceptsFailed and all have, it returns the one that failed first.
+func (h *pushHub) selectRoute(shard uint32, slot SlotID, acceptsFailed bool) (route pushRoute, found bool) {
 	c := h.cluster
 	replicas, fallbackID := c.routing.Load().getReplicas(shard), c.getFallbackReplica(fallbackKey{shard, pageLane})
-	startIndex := 1
+	startIndex, longestTime := 1, time.Duration(0)
 	if fallbackID != 0 {
 		startIndex = c.getIndexAfter(shard, fallbackID) + len(replicas) - 1
 	}
-	for offset := range replicas {
+	for offset := 0; offset < len(replicas) && longestTime < fallbackLifetime; offset++ {
 		nodeID := replicas[(startIndex+offset)%len(replicas)]
-		if node := c.getNode(nodeID); node != nil && !node.isDown() && !h.hasRecentlyFailed(nodeID) {
-			return pushRoute{nodeID, nodeID != replicas[1%len(replicas)], slot}, true
+		if node := c.getNode(nodeID); node == nil || node.isDown() {
+			continue
+		}
+		if elapsed := h.getTimeSinceFailure(nodeID); elapsed > longestTime {
+			route, longestTime = pushRoute{nodeID, nodeID != replicas[1%len(replicas)], slot}, elapsed
 		}
 	}
-	return route, false
+	return route, longestTime >= fallbackLifetime || longestTime > 0 && acceptsFailed
 }
 
-func (h *pushHub) hasRecentlyFailed(nodeID uint32) bool {
+func (h *pushHub) getTimeSinceFailure(nodeID uint32) time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	failedAt, hasFailed := h.failedAt[nodeID]
-	return hasFailed && getMonotonicTime()-failedAt < fallbackLifetime
+	if failedAt, hasFailed := h.failedAt[nodeID]; hasFailed {
+		return getMonotonicTime() - failedAt + 1
+	}
+	return fallbackLifetime
 }
 
 // subscribe returns a subscription without shards, or nil if the node has no address. reader is that of its first shard.
@@ -126,13 +136,14 @@ func (h *pushHub) subscribe(route pushRoute, reader *diffReader, progressInterva
 	if stream == nil {
 		return nil
 	}
+	now := time.Now()
 	if len(stream.subscriptions) == 0 {
-		stream.builtAt = time.Now()
-		stream.confirmedAt = stream.builtAt
+		stream.builtAt, stream.receivedAt, stream.confirmedAt = now, now, now
+		h.checkAt.Store(1)
 		stream.probe = &rootdiffv1.PageRead{Shard: reader.shard, From: reader.from.ToProto(), Prefixes: selection.prefixes}
 	}
 	s := &pushSubscription{pushRoute: route, id: h.cluster.lastRequestID.Add(1), stream: stream, receiver: receiver,
-		remainingTickCount: int(wait.AddJitter(maxSubscriptionIdleTime) / monitorInterval)}
+		expiresAt: now.Add(wait.AddJitter(maxSubscriptionIdleTime))}
 	stream.subscriptions[s.id] = s
 	request := &rootdiffv1.PushSubscription{Id: s.id, ProgressIntervalMs: uint32(progressInterval.Milliseconds()), Prefixes: selection.prefixes,
 		KeysOnly: selection.keysOnly, OldValues: selection.oldValues, SlotNameHash: route.slot.NameHash, SlotNumber: route.slot.Number}
@@ -218,7 +229,7 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 		h.streams, h.failedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}
 	}
 	ctx, cancel := context.WithCancel(h.cluster.lifetime)
-	stream := &pushStream{nodeID: nodeID, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval}
+	stream := &pushStream{nodeID: nodeID, address: address, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval}
 	h.streams[nodeID] = stream
 	go h.runStream(ctx, stream, connection)
 	return stream
@@ -238,18 +249,23 @@ func (h *pushHub) removeStream(stream *pushStream) map[uint64]*pushSubscription 
 
 // runStream ends the subscriptions of stream once it fails. If the cause persists, the pages that replace them report it.
 func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection *grpc.ClientConn) {
-	if call, err := rootdiffv1.NewPushClient(connection).PushChanges(ctx); err == nil {
+	call, err := rootdiffv1.NewPushClient(connection).PushChanges(ctx)
+	if err == nil {
 		h.mutex.Lock()
 		stream.call = call
 		h.startSender(stream)
 		h.mutex.Unlock()
-		_ = rpc.ReceiveEach(call, func(message []byte) error { return h.deliverMessage(stream, message) })
+		err = rpc.ReceiveEach(call, func(message []byte) error { return h.deliverMessage(stream, message) })
 	}
 	h.mutex.Lock()
 	ended := h.removeStream(stream)
 	h.mutex.Unlock()
+	kind := wire.PushRefused
+	if code := apierror.Convert(err).Code; code == apierror.Unavailable || code == apierror.SlowSubscriber {
+		kind = wire.PushUnavailable
+	}
 	for _, s := range ended {
-		s.receiver.endSubscription(s, false)
+		s.receiver.endSubscription(s, kind, false)
 	}
 }
 
@@ -276,7 +292,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 			continue
 		}
 		if !s.isFallback {
-			s.remainingTickCount = int(maxSubscriptionIdleTime / monitorInterval)
+			s.expiresAt = now.Add(maxSubscriptionIdleTime)
 		}
 		h.mutex.Unlock()
 		err := s.receiver.receivePushes(s, &decoder)
@@ -286,7 +302,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 		}
 	}
 	if decoder.Err() == nil {
-		stream.builtAt, stream.confirmedAt, stream.heartbeatInterval = stream.clock.builtAt, confirmedAt, heartbeat.Interval
+		stream.builtAt, stream.receivedAt, stream.confirmedAt, stream.heartbeatInterval = stream.clock.builtAt, now, confirmedAt, heartbeat.Interval
 	}
 	return decoder.Err()
 }
@@ -309,40 +325,53 @@ func (h *pushHub) updateConfirmations(subscriptions map[pushRoute]*pushSubscript
 	}
 }
 
-// isOverdue reports whether the next message should have arrived. After a late tick it may be waiting for a goroutine that has
-// not run yet, so such a tick decides only once the last one has expired.
-func (s *pushStream) isOverdue(now time.Time, isTickLate bool) bool {
-	return !isTickLate && now.Sub(s.builtAt) > s.heartbeatInterval+maxHeartbeatDelay || isConfirmationExpired(s.builtAt, now)
+// isSilent reports whether a message is overdue because of the node or the network. If this process is the cause, another node
+// would do no better.
+func (h *pushHub) isSilent(stream *pushStream, now time.Time, isTickLate bool) bool {
+	delay := now.Sub(stream.receivedAt) - stream.heartbeatInterval
+	if isTickLate || delay <= maxHeartbeatDelay {
+		return false
+	}
+	socket := h.cluster.client.pool.GetSocket(stream.address)
+	return !rpc.HasUnreadBytes(socket) && delay > rpc.GetMinTimeout(socket)
 }
 
 // handleTick ends the streams and subscriptions that are late or unused, and reports whether there are streams.
 func (h *pushHub) handleTick(isLate bool) bool {
+	if checkAt := time.Duration(h.checkAt.Load()); checkAt == 0 || getMonotonicTime() < checkAt {
+		return checkAt != 0
+	}
 	var actions []func()
 	h.mutex.Lock()
-	now := time.Now()
+	now, nextDelay := time.Now(), maxStreamIdleTime
 	for nodeID, stream := range h.streams {
 		if len(stream.subscriptions) == 0 {
-			if stream.idleTickCount++; stream.idleTickCount >= idleStreamTicks {
+			if now.Sub(stream.receivedAt) >= maxStreamIdleTime {
 				stream.cancel()
 				delete(h.streams, nodeID)
 			}
 			continue
 		}
-		stream.idleTickCount = 0
-		if stream.isOverdue(now, isLate) {
-			actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
+		if isSilent := h.isSilent(stream, now, isLate); isSilent || isConfirmationExpired(stream.builtAt, now) {
+			if isSilent {
+				actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
+			}
 			for _, s := range h.removeStream(stream) {
-				actions = append(actions, func() { s.receiver.endSubscription(s, true) })
+				actions = append(actions, func() { s.receiver.endSubscription(s, wire.PushUnavailable, isSilent) })
 			}
 		}
 		for _, s := range stream.subscriptions {
-			if s.remainingTickCount--; s.remainingTickCount <= 0 {
+			if now.After(s.expiresAt) {
 				h.cancelSubscription(s)
-				actions = append(actions, func() { s.receiver.endSubscription(s, false) })
+				actions = append(actions, func() { s.receiver.endSubscription(s, wire.PushUnavailable, false) })
 			}
 		}
+		nextDelay = min(nextDelay, stream.builtAt.Sub(now)+stream.heartbeatInterval+maxHeartbeatDelay)
 	}
 	hasStreams := len(h.streams) > 0
+	if h.checkAt.Store(0); hasStreams {
+		h.checkAt.Store(int64(max(getMonotonicTime()+nextDelay, 1)))
+	}
 	h.mutex.Unlock()
 	for _, action := range actions {
 		action()

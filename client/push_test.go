@@ -379,14 +379,19 @@ func TestHandlerErrorDiscardsQueuedPushes(t *testing.T) {
 	f.waitForSubscription()
 }
 
-func TestRefusedPushesFallBackToPages(t *testing.T) {
-	f := startPushFixture(t)
-	f.fake.runLocked(func() {
-		f.fake.pushes.fault = func(_ *fakeNode, push *wire.Push) bool { push.Kind = wire.PushRefused; return true }
-	})
-	f.writeKey()
-	f.waitForCopy()
-	f.fake.runLocked(func() { assert.Equal(t, []uint32{2}, f.pageNodeIDs) })
+func TestRefusedOrMalformedPushesFallBackToPages(t *testing.T) {
+	for name, fault := range map[string]func(*wire.Push){
+		"refused":         func(push *wire.Push) { push.Kind = wire.PushRefused },
+		"not consecutive": func(push *wire.Push) { push.FromGeneration++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startPushFixture(t)
+			f.fake.runLocked(func() { f.fake.pushes.fault = func(_ *fakeNode, push *wire.Push) bool { fault(push); return true } })
+			f.writeKey()
+			f.waitForCopy()
+			f.fake.runLocked(func() { assert.Equal(t, []uint32{2}, f.pageNodeIDs) })
+		})
+	}
 }
 
 var pushFaults = map[string]struct {
@@ -394,9 +399,8 @@ var pushFaults = map[string]struct {
 	// probedNodeIDs get a page request if only node 2 has the fault, and expectedNodeIDs if all have it.
 	probedNodeIDs, expectedNodeIDs []uint32
 }{
-	"unavailable":     {func(push *wire.Push) bool { push.Kind = wire.PushUnavailable; return true }, nil, []uint32{1}},
-	"not consecutive": {func(push *wire.Push) bool { push.FromGeneration++; return true }, nil, []uint32{2}},
-	"withheld":        {func(*wire.Push) bool { return false }, []uint32{2}, []uint32{1, 2, 3}},
+	"unavailable": {func(push *wire.Push) bool { push.Kind = wire.PushUnavailable; return true }, nil, []uint32{1}},
+	"withheld":    {func(*wire.Push) bool { return false }, []uint32{2}, []uint32{1, 2, 3}},
 }
 
 func (f *pushFixture) waitForPageRequests(expectedNodeIDs []uint32) {

@@ -16,5 +16,5 @@
 // The commit path only wakes the loop, through doorbell.Slots. A few goroutines share the reads of a tick, and more are
 // added while reads wait, so a stalled disk delays no other feed.
 //
-// Lock order: Service.mutex, feed.mutex, subscriber.mutex. None is held during a read.
+// Lock order: subscriber.requestMutex, feed.mutex, subscriber.mutex, Service.mutex. None is held during a read.
 package push

@@ -30,6 +30,10 @@ type fanOutLoop struct {
 	*Service
 	timer   *time.Timer
 	sweptAt time.Time
+	index   *prefixIndex
+	// activeFeeds include every feed that has a member or a joiner, except for the activated ones.
+	activeFeeds []*feed
+	swept       []*subscriber
 	// sending alternates with Service.dueSubscribers.
 	sending []*subscriber
 }
@@ -85,9 +89,14 @@ type tickReads struct {
 // selectFeeds returns nil if no feed needs a read.
 func (l *fanOutLoop) selectFeeds() (reads *tickReads) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(l.unindexed) > 0 || l.hasClosedPrefixes {
-		l.index, l.unindexed, l.hasClosedPrefixes = l.index.rebuild(l.unindexed), nil, false
+	unindexed, isIndexOutdated := l.unindexed, len(l.unindexed) > 0 || l.hasClosedPrefixes
+	if isIndexOutdated {
+		l.indexVersion++
+	}
+	l.activeFeeds, l.activatedFeeds, l.unindexed, l.hasClosedPrefixes = append(l.activeFeeds, l.activatedFeeds...), nil, nil, false
+	l.mutex.Unlock()
+	if isIndexOutdated {
+		l.index = l.index.rebuild(unindexed)
 	}
 	for _, f := range l.activeFeeds {
 		f.mutex.Lock()
@@ -145,11 +154,15 @@ func (s *Service) runReader(reads *tickReads) {
 
 // finishTick sweeps if that is due, and sets the status of the tick's messages. It reports whether there are subscriptions.
 func (l *fanOutLoop) finishTick() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	now := time.Now()
-	status := &nodeStatus{now, min(max(time.Duration(len(l.subscribers))*heartbeatCost, wire.MinPushHeartbeatInterval), maxHeartbeatInterval)}
 	isSweepDue := now.Sub(l.sweptAt) >= sweepInterval
+	l.mutex.Lock()
+	status := &nodeStatus{now, min(max(time.Duration(len(l.subscribers))*heartbeatCost, wire.MinPushHeartbeatInterval), maxHeartbeatInterval)}
+	hasSubscriptions := l.subscriptionCount > 0
+	if isSweepDue {
+		l.swept = append(l.swept[:0], l.subscribers...)
+	}
+	l.mutex.Unlock()
 	l.activeFeeds = slices.DeleteFunc(l.activeFeeds, func(f *feed) bool {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
@@ -171,7 +184,7 @@ func (l *fanOutLoop) finishTick() bool {
 		l.sweepSubscribers(now, now.Add(sweepInterval-status.heartbeatInterval))
 	}
 	l.status.Store(status)
-	return l.subscriptionCount > 0
+	return hasSubscriptions
 }
 
 // renewConfirmation applies to a shard that has not advanced. It requires the feed's mutex.
@@ -187,21 +200,41 @@ func (l *fanOutLoop) renewConfirmation(f *feed) {
 }
 
 func (l *fanOutLoop) sweepSubscribers(now, heartbeatCutoff time.Time) {
-	for _, swept := range l.subscribers {
-		for _, s := range swept.subscriptions {
-			if len(s.prefixes) > 0 && !now.Before(s.progressDueAt) {
-				s.progressDueAt = now.Add(s.progressInterval - sweepInterval)
-				s.sendProgress()
-			}
+	for _, swept := range l.swept {
+		progressDueAt := time.Duration(swept.progressDueAt.Load())
+		if progressDueAt == 0 {
+			continue
 		}
-		if len(swept.subscriptions) > 0 {
-			swept.scheduleHeartbeat(now, heartbeatCutoff)
+		// A subscriber that is applying requests waits for the next sweep.
+		if now.Sub(swept.openedAt) >= progressDueAt && swept.requestMutex.TryLock() {
+			swept.sendDueProgress(now)
+			swept.requestMutex.Unlock()
+		}
+		swept.scheduleHeartbeat(now, heartbeatCutoff)
+	}
+	clear(l.swept)
+}
+
+// sendDueProgress requires the requestMutex.
+func (s *subscriber) sendDueProgress(now time.Time) {
+	var earliest time.Duration
+	for _, next := range s.subscriptions {
+		if !now.Before(next.progressDueAt) {
+			next.progressDueAt = now.Add(next.progressInterval - sweepInterval)
+			next.sendProgress()
+		}
+		if dueAt := next.progressDueAt.Sub(s.openedAt); earliest == 0 || dueAt < earliest {
+			earliest = dueAt
 		}
 	}
+	s.progressDueAt.Store(int64(earliest))
 }
 
 // sendProgress tells s the root of each feed that has advanced without a push to it.
 func (s *subscription) sendProgress() {
+	if len(s.prefixes) == 0 {
+		return
+	}
 	for _, f := range s.feeds {
 		f.mutex.Lock()
 		if previous, isMember := f.filteredMembers[s]; isMember && previous.sentGeneration != f.publication.Root.Generation {
@@ -212,9 +245,9 @@ func (s *subscription) sendProgress() {
 }
 
 func (l *fanOutLoop) sendMessages() {
-	l.dueMutex.Lock()
+	l.mutex.Lock()
 	l.sending, l.dueSubscribers = l.dueSubscribers, l.sending[:0]
-	l.dueMutex.Unlock()
+	l.mutex.Unlock()
 	sendAll := func(subscribers []*subscriber) {
 		for _, due := range subscribers {
 			due.sendMessage()

@@ -14,16 +14,16 @@ const (
 	maxConfirmationAge = time.Second
 	maxSendDelay       = 500 * time.Millisecond
 	// maxJoinDelay is how long a joiner waits for its first push.
-	maxJoinDelay = 500 * time.Millisecond
+	maxJoinDelay = maxConfirmationAge
 )
 
 // feed is the state of one shard.
 type feed struct {
 	shard uint32
-	// isActive, which Service.mutex guards, is true while the feed is in Service.activeFeeds.
-	isActive bool
 
 	mutex sync.Mutex
+	// isActive is true while the loop has the feed, or will take it from Service.activatedFeeds.
+	isActive bool
 	// A subscription is in at most one of the maps. filteredMembers have prefixes, and are found through the index.
 	filteredMembers, unfilteredMembers map[*subscription]member
 	joiners                            map[*subscription]*joiner

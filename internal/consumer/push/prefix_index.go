@@ -46,7 +46,7 @@ func (x *prefixIndex) rebuild(added []*subscription) *prefixIndex {
 		}
 		entry := (*source)[0]
 		*source = (*source)[1:]
-		if entry.subscription.isClosed {
+		if entry.subscription.isClosed.Load() {
 			continue
 		}
 		for entry.parent = len(entries) - 1; entry.parent >= 0 && !bytes.HasPrefix(entry.prefix, entries[entry.parent].prefix); {

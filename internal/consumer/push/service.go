@@ -57,21 +57,21 @@ type Service struct {
 	status     atomic.Pointer[nodeStatus]
 	counters   struct{ readCount, pushCount, messageCount, sentBytes, endedCount atomic.Uint64 }
 
-	mutex       sync.Mutex // Guards the fields below.
-	subscribers []*subscriber
-	feeds       map[uint32]*feed
-	// activeFeeds include every feed that has a member or a joiner. The commit path wakes the loop for them.
-	activeFeeds []*feed
-	// The next tick rebuilds index if there are unindexed subscriptions, or it has prefixes of closed ones.
-	index                  *prefixIndex
+	// feeds is indexed by shard. An element is set once.
+	feeds [wire.MaxShardCount]atomic.Pointer[feed]
+
+	// mutex guards what the loop takes from the other goroutines. It is held only briefly, so that a flood of requests delays no tick.
+	mutex          sync.Mutex
+	subscribers    []*subscriber
+	activatedFeeds []*feed
+	// dueSubscribers get a message in the current tick.
+	dueSubscribers []*subscriber
+	// The next tick rebuilds the index of indexVersion if there are unindexed subscriptions, or it has prefixes of closed ones.
+	indexVersion           uint64
 	unindexed              []*subscription
 	hasClosedPrefixes      bool
 	subscriptionCount      int
 	lastSubscriptionNumber uint64
-
-	// dueMutex follows subscriber.mutex, and guards the subscribers whose message the current tick sends.
-	dueMutex       sync.Mutex
-	dueSubscribers []*subscriber
 }
 
 // nodeStatus is what the heartbeats of a tick report. It is immutable.
@@ -83,9 +83,9 @@ type nodeStatus struct {
 
 // NewService returns an idle Service.
 func NewService(config Config) *Service {
-	s := &Service{config: config, wake: make(chan struct{}, 1), feeds: map[uint32]*feed{}, index: new(prefixIndex)}
+	s := &Service{config: config, wake: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.goroutines.Go((&fanOutLoop{Service: s}).run)
+	s.goroutines.Go((&fanOutLoop{Service: s, index: new(prefixIndex)}).run)
 	return s
 }
 
@@ -100,33 +100,37 @@ func (s *Service) Stats() Stats {
 	counters := &s.counters
 	stats := Stats{ReadCount: counters.readCount.Load(), PushCount: counters.pushCount.Load(), MessageCount: counters.messageCount.Load(),
 		BytesSent: counters.sentBytes.Load(), EndedCount: counters.endedCount.Load()}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, f := range s.activeFeeds {
-		f.mutex.Lock()
-		stats.MemberCount += len(f.filteredMembers) + len(f.unfilteredMembers)
-		f.mutex.Unlock()
+	for shard := range s.feeds {
+		if f := s.feeds[shard].Load(); f != nil {
+			f.mutex.Lock()
+			stats.MemberCount += len(f.filteredMembers) + len(f.unfilteredMembers)
+			f.mutex.Unlock()
+		}
 	}
 	return stats
 }
 
-// getFeed requires the mutex, as does activateFeed.
 func (s *Service) getFeed(shard uint32) *feed {
-	if s.feeds[shard] == nil {
-		s.feeds[shard] = newFeed(shard)
+	if s.feeds[shard].Load() == nil {
+		s.feeds[shard].CompareAndSwap(nil, newFeed(shard))
 	}
-	return s.feeds[shard]
+	return s.feeds[shard].Load()
 }
 
+// activateFeed requires the mutex of f. The commit path wakes the loop for an active feed.
 func (s *Service) activateFeed(f *feed) {
-	if !f.isActive {
-		f.isActive, s.activeFeeds = true, append(s.activeFeeds, f)
-		s.config.Slots.SetListening(f.shard, s.wake, true)
+	if f.isActive {
+		return
 	}
+	f.isActive = true
+	s.config.Slots.SetListening(f.shard, s.wake, true)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.activatedFeeds = append(s.activatedFeeds, f)
 }
 
 func (s *Service) addDueSubscriber(due *subscriber) {
-	s.dueMutex.Lock()
-	defer s.dueMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.dueSubscribers = append(s.dueSubscribers, due)
 }

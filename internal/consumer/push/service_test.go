@@ -60,25 +60,47 @@ func (s *testShard) update(change func()) {
 
 func (s *testShard) ReadLiveDiff(request history.LiveDiffRequest, diff *history.LiveDiff) (err error) {
 	var delay time.Duration
-	var from, to map[string]string
-	var keys []string
+	var versions []map[string]string
+	var writtenKeys []string
+	fromGeneration, toGeneration := request.From.Generation, request.To.Generation
 	s.update(func() {
-		from, to, keys = s.versions[request.From.Generation], s.versions[request.To.Generation], slices.Clone(s.writtenKeys[request.From.Generation:request.To.Generation])
-		delay, err = s.readDelay, s.readError
-		if supersededMs := s.supersededMs[request.From.Generation]; supersededMs != 0 && supersededMs < request.MinSupersededMs {
-			err = history.ErrLongDiff
+		versions, writtenKeys, delay, err = s.versions, s.writtenKeys, s.readDelay, s.readError
+		for index, origin := range request.Origins {
+			if index == 0 {
+				fromGeneration = toGeneration
+			}
+			if supersededMs := s.supersededMs[origin.Root.Generation]; supersededMs != 0 && supersededMs < request.MinSupersededMs {
+				request.Origins[index].Err = history.ErrLongDiff
+			} else {
+				fromGeneration = min(fromGeneration, origin.Root.Generation)
+			}
 		}
 	})
-	slices.Sort(keys)
-	diff.Changes = nil
-	for _, key := range slices.Compact(keys) {
+	lastGenerations := map[string]uint64{}
+	for generation := fromGeneration; generation < toGeneration; generation++ {
+		lastGenerations[writtenKeys[generation]] = generation + 1
+	}
+	var written []history.LiveChange
+	var picks []history.LivePick
+	for _, key := range slices.Sorted(maps.Keys(lastGenerations)) {
 		if keyspace.MatchesKey(request.Prefixes, []byte(key)) {
-			diff.Changes = append(diff.Changes, history.LiveChange{Change: wire.Change{Key: []byte(key)}, ValueBytes: uint32(len(to[key])), OldValueBytes: uint32(len(from[key]))})
+			picks = append(picks, history.LivePick{KeyIndex: len(written), FromGeneration: fromGeneration})
+			written = append(written, history.LiveChange{Change: wire.Change{Key: []byte(key)}, Generation: lastGenerations[key]})
 		}
+	}
+	if len(request.Origins) > 0 {
+		picks = request.Pick(written)
+	}
+	diff.Changes = nil
+	to := versions[toGeneration]
+	for _, pick := range picks {
+		key := written[pick.KeyIndex].Key
+		diff.Changes = append(diff.Changes, history.LiveChange{Change: wire.Change{Key: key}, ValueBytes: uint32(len(to[string(key)])),
+			OldValueBytes: uint32(len(versions[pick.FromGeneration][string(key)]))})
 	}
 	request.Select(diff.Changes)
 	for index := range diff.Changes {
-		change := &diff.Changes[index]
+		change, from := &diff.Changes[index], versions[picks[index].FromGeneration]
 		if before, after := from[string(change.Key)], to[string(change.Key)]; change.Detail != history.DetailNone && before != after {
 			change.Kind = wire.ChangeUpdate
 			if change.Detail >= history.DetailValue {
@@ -452,6 +474,23 @@ func TestKeyThatChangesBackGetsAnEmptyDiff(t *testing.T) {
 	})
 }
 
+func TestJoinersOfManyRootsShareOneRead(t *testing.T) {
+	const joinerCount = 40
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		for index := range joinerCount {
+			c.addShard(c.openSubscription(index%2 == 0, 0, fmt.Sprint(index%5)), 0, index, joinerCount+1)
+			n.publishValue(0, fmt.Sprint(index%7, "/", index%3), fmt.Sprint(index%4), 0)
+		}
+		n.publishValue(0, "last", "1", 0)
+		c.waitAndVerify(admission.FrameCadence.Busy)
+		for _, actual := range c.copies {
+			require.EqualValues(t, joinerCount+1, actual.generation)
+		}
+		require.EqualValues(t, 1, n.service.Stats().ReadCount)
+	})
+}
+
 func TestJoinerWaitsForItsDoorbell(t *testing.T) {
 	runNode(t, func(t *testing.T, n *testNode) {
 		c := n.startConsumer()
@@ -472,7 +511,7 @@ func TestUnusualCasesEndOnlyTheirShard(t *testing.T) {
 		inject       func(*testNode)
 		expectedKind wire.PushKind
 	}{
-		"read error": {func(n *testNode) { n.shards[0].update(func() { n.shards[0].readError = history.ErrRootNotRetained }) }, wire.PushUnavailable},
+		"read error": {func(n *testNode) { n.shards[0].update(func() { n.shards[0].readError = history.ErrCorrupt }) }, wire.PushUnavailable},
 		"old confirmation": {func(n *testNode) {
 			n.shards[0].update(func() { n.shards[0].frozenAt = time.Now().Add(-2 * time.Second) })
 		}, wire.PushUnavailable},

@@ -35,12 +35,16 @@ type subscriber struct {
 	queueBytes atomic.Int64
 	openedAt   time.Time
 
-	// Service.mutex guards these fields. subscriptions is nil once the stream has ended.
+	// index, which Service.mutex guards, is its position in Service.subscribers.
+	index int
+
+	// requestMutex guards the subscriptions, which are nil once the stream has ended.
+	requestMutex  sync.Mutex
 	subscriptions map[uint64]*subscription
 	// reservedBytes is the highest subscriptionBytes so far.
 	subscriptionBytes, reservedBytes int
-	// index is its position in Service.subscribers.
-	index int
+	// progressDueAt is at or before that of each subscription, as time since openedAt. It is 0 without subscriptions.
+	progressDueAt atomic.Int64
 
 	mutex sync.Mutex // Guards the remaining fields, and is held during a send.
 	// queue has the packed pushes of the next message. confirmedAt is the oldest confirmation of their roots, or zero.

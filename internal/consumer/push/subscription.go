@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math/big"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -43,13 +43,14 @@ type subscription struct {
 	// indexVersion is the first version of the index that has prefixes.
 	indexVersion     uint64
 	progressInterval time.Duration
+	isClosed         atomic.Bool
 
-	// Service.mutex guards the remaining fields. feeds has every feed that the subscription has joined, and shards their shards.
+	// The subscriber's requestMutex guards the remaining fields. feeds has every feed that the subscription has joined, and
+	// shards is a bit set of their shards.
 	feeds         []*feed
-	shards        big.Int
+	shards        []uint64
 	sizeBytes     int
 	progressDueAt time.Time
-	isClosed      bool
 }
 
 // ServeStream serves one PushChanges stream with the principal of its context. The caller must end the stream when it returns.
@@ -88,12 +89,14 @@ func (s *Service) addSubscriber(added *subscriber) {
 }
 
 func (s *Service) removeSubscriber(removed *subscriber) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	removed.requestMutex.Lock()
 	for _, closed := range removed.subscriptions {
 		s.closeSubscription(closed)
 	}
 	removed.subscriptions = nil
+	removed.requestMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	lastIndex := len(s.subscribers) - 1
 	last := s.subscribers[lastIndex]
 	s.subscribers[removed.index], last.index = last, removed.index
@@ -102,8 +105,8 @@ func (s *Service) removeSubscriber(removed *subscriber) {
 }
 
 func (s *Service) applyRequests(owner *subscriber, requests *rootdiffv1.PushRequests, shardCount uint32) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	owner.requestMutex.Lock()
+	defer owner.requestMutex.Unlock()
 	if owner.subscriptions == nil {
 		return errClosed
 	}
@@ -113,7 +116,7 @@ func (s *Service) applyRequests(owner *subscriber, requests *rootdiffv1.PushRequ
 		if owner.subscriptions[request.Id] != nil {
 			return apierror.New(apierror.InvalidArgument, "subscription ID %d is in use", request.Id)
 		}
-		s.openSubscription(owner, request, now)
+		s.openSubscription(owner, request, shardCount, now)
 	}
 	for decoder := wire.NewDecoder(requests.ShardRequests); decoder.Len() > 0; {
 		request := decoder.ReadPushShardRequest()
@@ -130,7 +133,7 @@ func (s *Service) applyRequests(owner *subscriber, requests *rootdiffv1.PushRequ
 	return nil
 }
 
-// reserveBytes reports whether the stream and the node have byteCount more bytes for s. It requires Service.mutex, as do
+// reserveBytes reports whether the stream and the node have byteCount more bytes for s. It requires the subscriber's requestMutex, as do
 // the remaining functions.
 func (s *subscription) reserveBytes(byteCount int) bool {
 	owner := s.subscriber
@@ -147,9 +150,8 @@ func (s *subscription) reserveBytes(byteCount int) bool {
 }
 
 // openSubscription does nothing without the memory. The subscription's shards are then refused.
-func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSubscription, now time.Time) {
-	s.lastSubscriptionNumber++
-	added := &subscription{id: request.Id, number: s.lastSubscriptionNumber, subscriber: owner, prefixes: keyspace.NormalizePrefixes(request.Prefixes),
+func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSubscription, shardCount uint32, now time.Time) {
+	added := &subscription{id: request.Id, subscriber: owner, shards: make([]uint64, (shardCount+63)/64), prefixes: keyspace.NormalizePrefixes(request.Prefixes),
 		detail: history.DetailValue, slot: wire.SlotID{NameHash: request.SlotNameHash, Number: request.SlotNumber},
 		progressInterval: min(max(time.Duration(request.ProgressIntervalMs)*time.Millisecond, wire.MinProgressInterval), wire.MaxProgressInterval)}
 	added.progressDueAt = now.Add(wait.AddJitter(added.progressInterval))
@@ -158,30 +160,34 @@ func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSu
 	} else if request.OldValues {
 		added.detail = history.DetailOldValue
 	}
-	if !added.reserveBytes(subscriptionOverheadBytes + len(added.prefixes)*prefixOverheadBytes + keyspace.SumPrefixBytes(added.prefixes)) {
+	if !added.reserveBytes(subscriptionOverheadBytes + 8*len(added.shards) + len(added.prefixes)*prefixOverheadBytes + keyspace.SumPrefixBytes(added.prefixes)) {
 		return
 	}
 	for index, prefix := range added.prefixes {
 		added.prefixes[index] = bytes.Clone(prefix) // It aliases the message.
 	}
-	if len(added.prefixes) > 0 {
-		added.indexVersion, s.unindexed = s.index.version+1, append(s.unindexed, added)
-	}
 	owner.subscriptions[added.id] = added
-	s.subscriptionCount++
+	owner.progressDueAt.Store(1)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.subscriptionCount, s.lastSubscriptionNumber = s.subscriptionCount+1, s.lastSubscriptionNumber+1
+	if added.number = s.lastSubscriptionNumber; len(added.prefixes) > 0 {
+		added.indexVersion, s.unindexed = s.indexVersion+1, append(s.unindexed, added)
+	}
 }
 
 func (s *Service) applyShardRequest(owner *subscriber, request *wire.PushShardRequest, now time.Time) {
-	target, isStart := owner.subscriptions[request.SubscriptionID], request.StartNumber != 0
-	if target == nil || target.shards.Bit(int(request.Shard)) == 0 && (!isStart || !target.reserveBytes(memberBytes)) {
+	target, isStart, bit := owner.subscriptions[request.SubscriptionID], request.StartNumber != 0, uint64(1)<<(request.Shard%64)
+	isNew := target != nil && target.shards[request.Shard/64]&bit == 0
+	if target == nil || isNew && (!isStart || !target.reserveBytes(memberBytes)) {
 		if isStart {
 			owner.queueEnd(request.PushAddress, wire.PushRefused)
 		}
 		return
 	}
 	f := s.getFeed(request.Shard)
-	if target.shards.Bit(int(request.Shard)) == 0 {
-		target.shards.SetBit(&target.shards, int(request.Shard), 1)
+	if isNew {
+		target.shards[request.Shard/64] |= bit
 		target.feeds = append(target.feeds, f)
 	}
 	f.mutex.Lock()
@@ -199,9 +205,15 @@ func (s *Service) closeSubscription(closed *subscription) {
 		f.removeSubscription(closed)
 		f.mutex.Unlock()
 	}
-	closed.isClosed, closed.feeds = true, nil
+	closed.isClosed.Store(true)
+	closed.feeds = nil
 	delete(closed.subscriber.subscriptions, closed.id)
 	closed.subscriber.subscriptionBytes -= closed.sizeBytes
+	if len(closed.subscriber.subscriptions) == 0 {
+		closed.subscriber.progressDueAt.Store(0)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.subscriptionCount--
 	s.hasClosedPrefixes = s.hasClosedPrefixes || len(closed.prefixes) > 0
 }

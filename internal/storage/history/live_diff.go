@@ -30,6 +30,8 @@ type LiveChange struct {
 	// Values with different fingerprints differ. The sizes are 0 for an absent key.
 	OldFingerprint, Fingerprint uint16
 	OldValueBytes, ValueBytes   uint32
+	// Generation is that of the key's last version. It is set only for LiveDiffRequest.Pick.
+	Generation uint64
 }
 
 // LiveDiffRequest selects a short diff that many consumers share.
@@ -42,14 +44,20 @@ type LiveDiffRequest struct {
 	MaxVersionCount int
 	// Select sets the Detail of the changes that are needed. It is called again if the read is repeated.
 	Select func(changes []LiveChange)
+	// Origins, unless empty, replaces From. Pick then gets the keys that were written since the oldest origin without an error, and
+	// the diff has one change for each element of its result, in that order. It is called again like Select.
+	Origins []LiveOrigin
+	Pick    func(written []LiveChange) []LivePick
 }
 
 // LiveDiff is the result of ReadLiveDiff, and holds the memory for the next one.
 type LiveDiff struct {
-	// Changes is in key order.
+	// Changes is in key order, unless the request has Origins.
 	Changes []LiveChange
 
-	builder pageBuilder
+	builder   pageBuilder
+	states    []keyVersion
+	stateEnds []int
 }
 
 // ReadLiveDiff overwrites diff with the keys that were written between two retained roots. It reads only the values that
@@ -62,68 +70,80 @@ func (s *Store) ReadLiveDiff(request LiveDiffRequest, diff *LiveDiff) error {
 			b.plan.reset()
 			b.reader, b.request = nil, DiffRequest{}
 		}()
-		if err := b.addRecentSources(&request); err != nil {
+		b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
+		listChanges := diff.listChanges
+		if len(request.Origins) > 0 {
+			listChanges = diff.listPickedChanges
+		}
+		if err := listChanges(&request); err != nil {
 			return err
 		}
-		if err := diff.listChanges(request.MaxVersionCount); err != nil {
-			return err
+		diff.Changes = slices.Grow(diff.Changes[:0], len(b.changes))[:len(b.changes)]
+		for index := range b.changes {
+			listed := &b.changes[index]
+			diff.Changes[index] = LiveChange{Change: wire.Change{Key: listed.key}, OldValueBytes: listed.before.size, ValueBytes: listed.after.size,
+				OldFingerprint: listed.before.fingerprint, Fingerprint: listed.after.fingerprint}
 		}
 		request.Select(diff.Changes)
 		return diff.readSelectedChanges()
 	})
 }
 
-// addRecentSources adds only sources that have the keys that changed back.
-func (b *pageBuilder) addRecentSources(request *LiveDiffRequest) error {
-	from, err := b.reader.locateRoot(request.From)
+// locateRecentRoot locates the origin of a live diff.
+func (r *reader) locateRecentRoot(root wire.Root, to locatedRoot, minSupersededMs uint64) (locatedRoot, error) {
+	from, err := r.locateRoot(root)
+	switch {
+	case err != nil:
+	case root.Compare(to.root.Position) > 0:
+		err = fmt.Errorf("%w: from %s to %s", ErrReversedRoots, root.Position, to.root.Position)
+	case !from.isCurrent && from.supersededMs < minSupersededMs:
+		err = ErrLongDiff
+	}
+	return from, err
+}
+
+// scanPrefixes calls readKey, which must advance the plan, until that has no key with a prefix of the request left.
+func (b *pageBuilder) scanPrefixes(readKey func() error) (err error) {
+	for _, prefix := range b.request.getPrefixes() {
+		keyRange, _ := b.makeKeyRange(prefix)
+		for err = b.plan.seek(keyRange); err == nil && b.plan.hasNext(); {
+			err = readKey()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listChanges fills the builder's changes, from sources that have the keys that changed back.
+func (d *LiveDiff) listChanges(request *LiveDiffRequest) error {
+	b := &d.builder
+	to, err := b.reader.locateRoot(request.To)
 	if err != nil {
 		return err
 	}
-	to, err := b.reader.locateRoot(request.To)
-	switch {
-	case err != nil:
+	from, err := b.reader.locateRecentRoot(request.From, to, request.MinSupersededMs)
+	if err != nil {
 		return err
-	case from.root.Compare(to.root.Position) > 0:
-		return fmt.Errorf("%w: from %s to %s", ErrReversedRoots, from.root.Position, to.root.Position)
-	case !from.isCurrent && from.supersededMs < request.MinSupersededMs:
-		return ErrLongDiff
 	}
 	start, err := b.plan.addRuns(b.reader, from, to, true)
-	if err != nil || to.number < start.number {
+	if err == nil && start.number <= to.number {
+		err = b.plan.addChangeSets(b.reader, start, to.point)
+	}
+	if err != nil {
 		return err
 	}
-	return b.plan.addChangeSets(b.reader, start, to.point)
-}
-
-// listChanges fills d.Changes, and the builder's changes in parallel.
-func (d *LiveDiff) listChanges(maxVersionCount int) error {
-	b := &d.builder
-	b.changes, b.keys, b.bounds = b.changes[:0], b.keys[:0], b.bounds[:0]
-	for _, prefix := range b.request.getPrefixes() {
-		keyRange, _ := b.makeKeyRange(prefix)
-		if err := b.plan.seek(keyRange); err != nil {
-			return err
+	return b.scanPrefixes(func() error {
+		next, err := b.plan.next(&b.keys)
+		if err == nil && b.plan.entriesRead > request.MaxVersionCount {
+			return ErrLongDiff
 		}
-		for b.plan.hasNext() {
-			next, err := b.plan.next(&b.keys)
-			if err != nil {
-				return err
-			}
-			if b.plan.entriesRead > maxVersionCount {
-				return ErrLongDiff
-			}
-			if !next.isPlaceholder {
-				b.changes = append(b.changes, next)
-			}
+		if !next.isPlaceholder {
+			b.changes = append(b.changes, next)
 		}
-	}
-	d.Changes = slices.Grow(d.Changes[:0], len(b.changes))[:len(b.changes)]
-	for index := range b.changes {
-		listed := &b.changes[index]
-		d.Changes[index] = LiveChange{Change: wire.Change{Key: listed.key}, OldValueBytes: listed.before.size, ValueBytes: listed.after.size,
-			OldFingerprint: listed.before.fingerprint, Fingerprint: listed.after.fingerprint}
-	}
-	return nil
+		return err
+	})
 }
 
 // getSelectedSizes returns the sizes of the values that c carries.

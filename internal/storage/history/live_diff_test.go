@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"testing"
@@ -13,22 +14,52 @@ import (
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// checkLiveDiff selects a random detail of each key between two unexpired roots. The keys must be those that have a version.
+// checkLiveDiff selects a random detail of each key between two unexpired roots, alone and beside older and later origins.
 func (h *harness) checkLiveDiff(fromIndex, toIndex int, prefixes [][]byte) {
-	from, to := h.roots[fromIndex], h.roots[toIndex]
 	var diff LiveDiff
-	require.NoError(h.t, h.store.ReadLiveDiff(LiveDiffRequest{From: from.Root, To: to.Root, Prefixes: prefixes, MaxVersionCount: math.MaxInt, Select: func(changes []LiveChange) {
+	request := LiveDiffRequest{From: h.roots[fromIndex].Root, To: h.roots[toIndex].Root, Prefixes: prefixes, MaxVersionCount: math.MaxInt, Select: func(changes []LiveChange) {
 		for index := range changes {
 			changes[index].Detail = Detail(len(changes[index].Key)+fromIndex+index) % (DetailOldValue + 1)
 		}
-	}}, &diff))
+	}}
+	require.NoError(h.t, h.store.ReadLiveDiff(request, &diff))
+	h.checkLiveChanges(fromIndex, toIndex, prefixes, diff.Changes)
+
+	indexes, ends := []int{(fromIndex + toIndex) / 2, fromIndex, toIndex}, []int{0}
+	for _, index := range indexes {
+		request.Origins = append(request.Origins, LiveOrigin{Root: h.roots[index].Root})
+	}
+	request.Origins = append(request.Origins, LiveOrigin{Root: wire.Root{Position: request.From.Position, Hash: tree.Hash{1}}})
+	request.Pick = func(written []LiveChange) (picks []LivePick) {
+		ends = ends[:1]
+		for _, origin := range request.Origins[:len(indexes)] {
+			for index := range written {
+				if written[index].Generation > origin.Root.Generation {
+					picks = append(picks, LivePick{index, origin.Root.Generation})
+				}
+			}
+			ends = append(ends, len(picks))
+		}
+		return picks
+	}
+	require.NoError(h.t, h.store.ReadLiveDiff(request, &diff))
+	require.ErrorIs(h.t, request.Origins[len(indexes)].Err, ErrRootNotRetained)
+	for originIndex, index := range indexes {
+		require.NoError(h.t, request.Origins[originIndex].Err)
+		h.checkLiveChanges(index, toIndex, prefixes, diff.Changes[ends[originIndex]:ends[originIndex+1]])
+	}
+}
+
+// checkLiveChanges requires that the keys of changes are those that have a version.
+func (h *harness) checkLiveChanges(fromIndex, toIndex int, prefixes [][]byte, changes []LiveChange) {
+	from, to := h.roots[fromIndex], h.roots[toIndex]
 	var expectedKeys, actualKeys []string
 	for _, root := range h.roots[fromIndex+1 : toIndex+1] {
 		expectedKeys = append(expectedKeys, root.changedKeys...)
 	}
 	slices.Sort(expectedKeys)
 	expectedKeys = slices.DeleteFunc(slices.Compact(expectedKeys), func(key string) bool { return !keyspace.MatchesKey(prefixes, []byte(key)) })
-	for _, change := range diff.Changes {
+	for _, change := range changes {
 		key := string(change.Key)
 		actualKeys = append(actualKeys, key)
 		before, existed := from.contents[key]
@@ -74,5 +105,8 @@ func TestLiveDiffRefusesOldAndLongDiffs(t *testing.T) {
 	} {
 		request.From, request.To, request.Select = from, h.getLatest().Root, func([]LiveChange) {}
 		require.ErrorIs(t, h.store.ReadLiveDiff(*request, new(LiveDiff)), expected)
+		request.Origins, request.Pick = []LiveOrigin{{Root: from}}, func([]LiveChange) []LivePick { return nil }
+		err := h.store.ReadLiveDiff(*request, new(LiveDiff))
+		require.ErrorIs(t, errors.Join(err, request.Origins[0].Err), expected)
 	}
 }

@@ -163,7 +163,7 @@ func (f *follower) prepareRecords(changes []client.Change) {
 		number, ok := f.run.data.ParseKey(change.Key)
 		if ok && number < maxKeyNumber && (f.group == dataset.AllKeys || f.run.data.GetGroup(number) == f.group) {
 			record.entry = f.table.getEntry(number)
-			prefetch.Write(record.entry)
+			prefetch.Read(record.entry)
 		}
 		if record.keyHash = xxhash.Sum64(change.Key); change.Kind != client.ChangeDelete {
 			record.fingerprint = computeFingerprint(record.keyHash, change.Value)
