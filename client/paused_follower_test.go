@@ -10,6 +10,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
@@ -32,6 +33,7 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 		heartbeatCount  int
 		pause           time.Duration
 		confirmationAge time.Duration
+		retention       time.Duration
 		hasTick         bool
 		expectsEnd      bool
 	}{
@@ -39,12 +41,16 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 		"first message":        {pause: time.Minute, expectsEnd: true},
 		"push before the tick": {heartbeatCount: 3, pause: time.Minute, expectsEnd: true},
 		"tick before the push": {heartbeatCount: 3, pause: time.Minute, hasTick: true, expectsEnd: true},
+		"long retention":       {heartbeatCount: 3, pause: time.Second, confirmationAge: time.Second, retention: time.Hour},
+		"pause beyond any":     {heartbeatCount: 3, pause: time.Minute, retention: 24 * time.Hour, expectsEnd: true},
 		"old confirmation":     {heartbeatCount: 3, pause: time.Second, confirmationAge: time.Second, expectsEnd: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
 				stream := &pushStream{nodeID: 1, cancel: func() {}, subscriptions: map[uint64]*pushSubscription{}}
 				cluster := &cluster{shardCount: 1, nodes: map[uint32]*node{1: {movedError: errClosed}}}
+				cluster.client = &Client{pool: rpc.NewPool()}
+				cluster.routing.Store(&routingTable{retention: scenario.retention})
 				hub := &pushHub{cluster: cluster, streams: map[uint32]*pushStream{1: stream}, failedAt: map[uint32]time.Duration{}}
 				var received pushCounter
 				subscription, openedAt := hub.subscribe(pushRoute{nodeID: 1}, &diffReader{selection: new(diffSelection)}, 0, &received), time.Now()

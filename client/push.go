@@ -22,12 +22,15 @@ const (
 	// fallback replica ends after that time in any case. A stream ends maxStreamIdleTime after its last subscription.
 	maxSubscriptionIdleTime = idlePrimaryStreamTicks * monitorInterval
 	maxStreamIdleTime       = idleStreamTicks * monitorInterval
+	// A push may be as old as the retention period divided by pushAgeDivisor, which is within the margin and the lifetime of a slot.
+	pushAgeDivisor = 200
+	maxPushAge     = 5 * time.Second
 	// maxPushRequestCount and maxPushRequestBytes keep a message below a node's limits.
 	maxPushRequestCount = 256
 	maxPushRequestBytes = messageBytes
 )
 
-var errLatePushes = apierror.New(apierror.Unavailable, "pushes arrived after their confirmation had expired")
+var errLatePushes = apierror.New(apierror.Unavailable, "pushes arrived too long after their confirmation")
 
 // pushHub shares one PushChanges stream per node among the followers of a Client.
 //
@@ -269,8 +272,13 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 	}
 }
 
-// deliverMessage refuses a message that may have been buffered through a pause of the process. Its roots may have expired, and
-// no hold covers them.
+// isTooOld reports whether a root that was current at confirmedAt may have less than the retention period left, or no hold, as after a
+// pause of the process. A stream that is merely late lists its shards as stale, and is kept: ending it would add to an overload.
+func (h *pushHub) isTooOld(confirmedAt, now time.Time) bool {
+	limit := min(max(h.cluster.routing.Load().retention/pushAgeDivisor, staleLag), maxPushAge)
+	return getConfirmationAge(confirmedAt, now) > limit
+}
+
 func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	var message rootdiffv1.Pushes
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
@@ -282,7 +290,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	confirmedAt := stream.clock.builtAt.Add(-heartbeat.ConfirmationAge)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(stream.subscriptions) > 0 && (isConfirmationExpired(stream.builtAt, now) || isConfirmationExpired(confirmedAt, now)) {
+	if len(stream.subscriptions) > 0 && (h.isTooOld(stream.builtAt, now) || h.isTooOld(confirmedAt, now)) {
 		return errLatePushes
 	}
 	for decoder.Len() > 0 {
@@ -329,7 +337,7 @@ func (h *pushHub) updateConfirmations(subscriptions map[pushRoute]*pushSubscript
 // would do no better.
 func (h *pushHub) isSilent(stream *pushStream, now time.Time, isTickLate bool) bool {
 	delay := now.Sub(stream.receivedAt) - stream.heartbeatInterval
-	if isTickLate || delay <= maxHeartbeatDelay {
+	if delay <= maxHeartbeatDelay || isTickLate && !isConfirmationExpired(stream.receivedAt, now) {
 		return false
 	}
 	socket := h.cluster.client.pool.GetSocket(stream.address)
@@ -352,7 +360,7 @@ func (h *pushHub) handleTick(isLate bool) bool {
 			}
 			continue
 		}
-		if isSilent := h.isSilent(stream, now, isLate); isSilent || isConfirmationExpired(stream.builtAt, now) {
+		if isSilent := h.isSilent(stream, now, isLate); isSilent || h.isTooOld(stream.builtAt, now) {
 			if isSilent {
 				actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
 			}

@@ -31,8 +31,12 @@ func (c *relayClock) recordFrame(reading time.Duration, now time.Time) {
 	c.builtAt, c.reading = now.Add(-c.delay), reading
 }
 
-// isConfirmationExpired reports whether a frame from builtAt is too old to confirm a shard. It also compares the
-// wall clock, because the monotonic one stops while the machine is suspended.
+// isConfirmationExpired reports whether a frame from builtAt is too old to confirm a shard.
 func isConfirmationExpired(builtAt, now time.Time) bool {
-	return max(now.Sub(builtAt), now.Round(0).Sub(builtAt)) > staleLag
+	return getConfirmationAge(builtAt, now) > staleLag
+}
+
+// getConfirmationAge also compares the wall clock, because the monotonic one stops while the machine is suspended.
+func getConfirmationAge(builtAt, now time.Time) time.Duration {
+	return max(now.Sub(builtAt), now.Round(0).Sub(builtAt))
 }
