@@ -76,6 +76,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The time has jumped ahead, so records no longer expire. Check the clocks, and repeat rootdiff expiry add."}
+      - alert: RootdiffErasureOverdue
+        expr: rootdiff_erasure_overdue_seconds > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "The node keeps deleted values for longer than its erasure delay allows."}
       - alert: RootdiffDiskFilling
         expr: predict_linear(rootdiff_disk_free_bytes[1h], 6 * 3600) < rootdiff_disk_reserve_bytes
         for: 15m

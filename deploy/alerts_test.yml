@@ -17,6 +17,7 @@ tests:
       - {series: rootdiff_scrub_period_seconds, values: 3600x130}
       - {series: rootdiff_diverged_replicas_total, values: 0x130}
       - {series: rootdiff_expiry_suspended_shards, values: 0x9 3x120}
+      - {series: rootdiff_erasure_overdue_seconds, values: 0x9 60+60x120}
       - {series: rootdiff_time_set_backs_total, values: 0x19 1x110}
       - {series: rootdiff_cluster_max_unheld_consumer_lag_seconds, values: 0x9 70000x120}
       - {series: rootdiff_cluster_max_hold_usage_ratio, values: 0.7x9 0.8x120}
@@ -124,6 +125,12 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "The time has jumped ahead, so records no longer expire. Check the clocks, and repeat rootdiff expiry add."}
+      - {alertname: RootdiffErasureOverdue, eval_time: 9m}
+      - alertname: RootdiffErasureOverdue
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "The node keeps deleted values for longer than its erasure delay allows."}
       - {alertname: RootdiffDiskFilling, eval_time: 9m}
       - alertname: RootdiffDiskFilling
         eval_time: 2h

@@ -76,6 +76,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")
 	flags.Var((*bytesize.Size)(&config.MemoryLimitBytes), "memory-limit", "soft limit on the node's memory; 0 means that GOMEMLIMIT or else --memory-percent sets it")
 	flags.IntVar(&memoryPercent, "memory-percent", goheap.DefaultMemoryPercent, "default limit as a percentage of the machine's or cgroup's memory; at least the cache size plus 2.5 GiB if that fits")
+	flags.DurationVar(&config.ErasureDelay, "erasure-delay", 0, "time after the retention period within which a deleted or replaced value leaves the files (default: that period)")
 	flags.DurationVar(&config.ScrubPeriod, "scrub-period", 12*time.Hour, "time within which every stored byte is read and verified")
 	config.RepairBytesPerSecond = 512 << 20
 	flags.Var((*bytesize.Size)(&config.RepairBytesPerSecond), "repair-rate", "bytes per second that the node reads to complete the history of its replicas")

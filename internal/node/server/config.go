@@ -25,7 +25,7 @@ type Config struct {
 	Zone                             string
 	JoinAddresses                    []string
 	CacheBytes, MemoryLimitBytes     int64
-	ScrubPeriod                      time.Duration
+	ScrubPeriod, ErasureDelay        time.Duration
 	RepairBytesPerSecond             int64
 	TLS                              certificate.Files
 	AllowInsecure                    bool
@@ -59,6 +59,9 @@ func (c *Config) validate() error {
 	}
 	if c.ScrubPeriod < time.Second || c.RepairBytesPerSecond <= 0 {
 		return newConfigError("expected a --scrub-period of at least 1s and a positive --repair-rate, actual %s and %d", c.ScrubPeriod, c.RepairBytesPerSecond)
+	}
+	if c.ErasureDelay != 0 && c.ErasureDelay < minErasureDelay {
+		return newConfigError("--erasure-delay is %s, expected at least %s, or 0 for the retention period", c.ErasureDelay, minErasureDelay)
 	}
 	dataPath, _ := filepath.Abs(c.DataDirectory)
 	markerPath, _ := filepath.Abs(c.MarkerDirectory)

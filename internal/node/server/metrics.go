@@ -101,6 +101,7 @@ func (n *node) collectStorage(output chan<- prometheus.Metric) {
 	}
 	emitGauge(output, "disk_free_bytes", usage.AvailBytes, "Free space of the data directory's filesystem.")
 	emitGauge(output, "disk_reserve_bytes", getReserveBytes(usage), "Free space below which writes are refused.")
+	emitGauge(output, "erasure_overdue_seconds", n.eraser.getOverdueTime().Seconds(), "Time by which the erasure of deleted values is late.")
 	emitGauge(output, "log_bytes", log.RetainedBytes, "Length of the write-ahead log.")
 	emitCounter(output, "log_syncs", log.SyncCount, "Syncs of the write-ahead log.")
 	emitCounter(output, "log_sync_seconds", time.Duration(log.SyncNanoseconds).Seconds(), "Time spent writing and syncing the write-ahead log.")

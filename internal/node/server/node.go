@@ -80,6 +80,7 @@ type node struct {
 	catchup   *catchup.Service
 	pushes    *push.Service
 	sweeper   *expiry.Sweeper
+	eraser    *eraser
 	// budget bounds the memory held for clients.
 	budget *admission.Budget
 	// reportPool carries the reports of a full disk.
@@ -218,6 +219,7 @@ func (n *node) start(ctx context.Context) (err error) {
 		return err
 	}
 	n.startSweeper(ctx)
+	n.startEraser(ctx)
 	n.metrics.registerComponents(n)
 	n.transport.Register(n.listeners)
 	n.relay.RegisterPeerService(n.listeners)

@@ -1,6 +1,10 @@
 package multiraft
 
-import "math"
+import (
+	"math"
+
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
+)
 
 const (
 	truncationIntervalTicks = ticksPerSecond / 2
@@ -59,23 +63,26 @@ func (g *logGrowth) addSample(writtenBytes uint64) int64 {
 
 // truncateLogs discards what all members have and the machine has made durable.
 // Groups that hold the log's old files are asked to flush. Lagging members lose
-// their entries only beyond Config.MaxLogBytes, or while Config.IsDiskLow. A damaged replica keeps
+// their entries only beyond Config.MaxLogBytes, while Config.IsDiskLow, or for erasure. A damaged replica keeps
 // its entries whatever the pressure, since no other replica may have flushed them.
 func (w *worker) truncateLogs() {
 	if len(w.replicas) == 0 {
 		return
 	}
 	config := &w.host.config
-	oldIndexes, stats := map[GroupID]uint64{}, config.Log.Stats()
+	pinningGroups, stats := map[GroupID]raftlog.PinningGroup{}, config.Log.Stats()
 	for _, pinning := range config.Log.ListPinningGroups(w.logGrowth.addSample(stats.WrittenBytes)) {
-		oldIndexes[pinning.Group] = pinning.Index
+		pinningGroups[pinning.Group] = pinning
 	}
 	retainedBytes, isDiskLow := stats.RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
 	arePinsIgnored := isDiskLow || retainedBytes/maxPinnedLogFactor > config.MaxLogBytes
 	w.visitReplicas(func(r *replica) {
-		durableIndex, oldIndex := r.getTruncatableIndex(), oldIndexes[r.slot.id]
+		durableIndex, oldIndex := r.getTruncatableIndex(), pinningGroups[r.slot.id].Index
 		r.requestFlushThrough(oldIndex)
 		index := r.matchedIndex
+		if forcedIndex := pinningGroups[r.slot.id].ForcedIndex; forcedIndex > index {
+			index = max(index, min(forcedIndex, r.getPinLimit()))
+		}
 		if retainedBytes > config.MaxLogBytes || isDiskLow {
 			if !arePinsIgnored {
 				oldIndex = min(oldIndex, r.getPinLimit())

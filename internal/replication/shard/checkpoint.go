@@ -6,7 +6,7 @@ var _ multiraft.MaintainedMachine = (*Replica)(nil)
 
 // NeedsMaintenance implements multiraft.MaintainedMachine.
 func (r *Replica) NeedsMaintenance() bool {
-	return r.store.HasPendingCheckpoint() || r.store.HasExcessReplayWork()
+	return r.store.HasPendingCheckpoint() || r.store.HasExcessReplayWork() || r.store.NeedsErasureCheckpoint()
 }
 
 // RunMaintenanceStep implements multiraft.MaintainedMachine. With unpublished writes, the next publish takes the step.

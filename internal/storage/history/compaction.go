@@ -58,8 +58,8 @@ func (s *Store) findDueBase(current *view) *segmentFile {
 	return base
 }
 
-// compactFiles takes all files up to the new base.
-func (s *Store) compactFiles(files []*segmentFile) error {
+// compactFiles takes all files up to the new base. With isErasure, it leaves none that may have values.
+func (s *Store) compactFiles(files []*segmentFile, isErasure bool) error {
 	base, maxWindowBytes := files[len(files)-1], s.environment.policy.compactionWindowBytes
 	if s.view.Load().getMergedNumber() > 0 {
 		maxWindowBytes *= nodeWindowFactor
@@ -69,7 +69,7 @@ func (s *Store) compactFiles(files []*segmentFile) error {
 		for ; count < len(files) && windowBytes < maxWindowBytes; count++ {
 			windowBytes += files[count].PayloadBytes
 		}
-		if err := s.compactWindow(files[:count], base); err != nil {
+		if err := s.compactWindow(files[:count], base, isErasure); err != nil {
 			return err
 		}
 		files = files[count:]
@@ -90,7 +90,7 @@ type liveRecord struct {
 
 // compactWindow replaces runs of consecutive files by files with only their live records. It leaves
 // large files that are mostly live as they are.
-func (s *Store) compactWindow(files []*segmentFile, base *segmentFile) error {
+func (s *Store) compactWindow(files []*segmentFile, base *segmentFile, isErasure bool) error {
 	r := s.acquireReader(s.view.Load())
 	defer r.release()
 	records, err := collectLiveRecords(r, base, files[0].FirstNumber, files[len(files)-1].End.Number)
@@ -105,7 +105,7 @@ func (s *Store) compactWindow(files []*segmentFile, base *segmentFile) error {
 			for ; endIndex < len(records) && records[endIndex].locator < makeLocator(file.End.Number+1, 0); endIndex++ {
 				liveBytes += uint64(records[endIndex].size)
 			}
-			isDense := liveBytes >= targetBytes/4 && liveBytes >= file.PayloadBytes/4*3
+			isDense := liveBytes >= targetBytes/4 && liveBytes >= file.PayloadBytes/4*3 && (!isErasure || !file.mayHaveValues())
 			if isDense && fileCount > 0 {
 				break
 			}

@@ -36,7 +36,7 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 	hasObsoleteFiles := len(s.obsoleteFiles) > 0
 	s.viewMutex.Unlock()
 	base, merges := s.listDueWork(s.view.Load())
-	if !hasObsoleteFiles && base == nil && len(merges) == 0 {
+	if !hasObsoleteFiles && base == nil && len(merges) == 0 && !s.isErasureDue() {
 		return
 	}
 	state.isRunning.Store(true)
@@ -102,7 +102,7 @@ func (s *Store) runMaintenanceStep() (hasWorked bool, err error) {
 		}
 	}
 	if base == nil {
-		return false, nil
+		return s.runErasureStep(current)
 	}
 	if e := s.environment; len(current.runs) == 0 {
 		// The output has the live values too. The estimate is an upper bound, so it stops no compaction that runs alone.
@@ -112,7 +112,7 @@ func (s *Store) runMaintenanceStep() (hasWorked bool, err error) {
 		}
 		defer e.reservedDiskBytes.Add(-int64(task.outputBytes))
 	}
-	return true, s.postponeIfDamaged(0, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1]))
+	return true, s.postponeIfDamaged(0, s.compactFiles(current.files[:current.findFileIndex(base.End.Number)+1], false))
 }
 
 // listDueWork returns the base of a compaction, or nil, and the merges. It omits the kinds that have

@@ -45,11 +45,7 @@ func (r *reader) findFirstRecord(isMatch rootPredicate) (wire.Root, error) {
 		if err != nil {
 			return wire.Root{}, err
 		}
-		getRoot := func(ordinal int) (wire.Root, uint64, error) {
-			root, supersededMs := roots.getRoot(ordinal)
-			return root, supersededMs, nil
-		}
-		if root, found, _ := searchRoots(len(roots)/rootRecordBytes, getRoot, isMatch); found {
+		if root, found, _ := searchRoots(len(roots)/rootRecordBytes, roots.readRoot, isMatch); found {
 			return root, nil
 		}
 	}

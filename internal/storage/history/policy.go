@@ -165,9 +165,9 @@ func (s *Store) hasManyChangesPerKey() bool {
 }
 
 // hasExpiredGarbage reports whether all history has expired and only a checkpoint is missing to
-// reclaim it.
+// reclaim it, or an erasure waits for one.
 func (s *Store) hasExpiredGarbage() bool {
-	return s.interval.garbageBytes >= s.environment.policy.minGarbageBytes && s.active.ClockMs < s.horizonMs.Load()
+	return s.interval.garbageBytes >= s.environment.policy.minGarbageBytes && s.active.ClockMs < s.horizonMs.Load() || s.NeedsErasureCheckpoint()
 }
 
 // isCheckpointDue requires s.mutex.

@@ -67,7 +67,8 @@ type runMetadata struct {
 	Generation  uint32 // of the file: higher than that of its inputs
 	Kind        runKind
 	Level       uint8 // the number of merges of runs of the same kind behind it, or omittedLevel
-	// IsExpired marks an undo run that starts at segment 1 and has only the roots of HoldCount holds.
+	// IsExpired marks an undo run that starts at segment 1 and has only the roots of HoldCount holds. After an erasure,
+	// one of those may stand for the roots that had not expired.
 	IsExpired bool
 	HoldCount uint32
 	// StartGeneration is that of the root at the start. Versions store their distance from it.

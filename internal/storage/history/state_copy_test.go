@@ -27,7 +27,7 @@ func TestStoreOpensWithADamagedStateBlock(t *testing.T) {
 			require.NoError(t, <-done)
 		}
 		if isCompacted {
-			require.NoError(t, h.store.compactFiles(h.store.view.Load().files))
+			require.NoError(t, h.store.compactFiles(h.store.view.Load().files, false))
 		}
 		require.NoError(t, h.store.Close())
 		data, err := memory.UnsafeGetFileDataBuffer(getLastFile().GetPath())

@@ -69,6 +69,7 @@ type Store struct {
 	catalogEnd  catalogEnd   // belongs to the running flush
 	symbolTable trainedTable // belongs to the running flush
 	maintenance maintenanceState
+	erasure     erasureState
 	background  sync.WaitGroup
 }
 

@@ -12,28 +12,16 @@ const maxReleaseRoundCount = 16
 func (log *Log) releaseDamagedFile(file *logFile) error {
 	for range maxReleaseRoundCount {
 		log.mutex.Lock()
-		file.isDamaged = true
-		first, active := log.files[0], log.files[len(log.files)-1]
-		isSealed := active.number > file.number
-		if !isSealed {
-			active.isDamaged = true
-			log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
-		}
+		file.isRetired = true
+		isReleased := log.files[0].number > file.number
 		log.mutex.Unlock()
-
-		var err error
-		switch {
-		case first.number > file.number:
+		if isReleased {
 			return nil
-		case isSealed:
-			err = log.rewriteEntriesThrough(file)
-			if err == nil {
+		}
+		isSealed, err := log.advanceSealing(file)
+		if isSealed {
+			if err = log.rewriteEntriesThrough(file); err == nil {
 				err = log.releaseFiles()
-			}
-		default:
-			err = log.prepareNextFile()
-			if err == nil {
-				err = log.syncPending()
 			}
 		}
 		if err != nil {

@@ -82,7 +82,7 @@ func (log *Log) releaseFilesWithDamagedFrames() error {
 	log.maintenanceMutex.Lock()
 	defer log.maintenanceMutex.Unlock()
 	for _, file := range slices.Backward(log.files) {
-		if !file.isDamaged {
+		if !file.isRetired {
 			continue
 		}
 		if err := log.releaseDamagedFile(file); err != nil {

@@ -41,8 +41,9 @@ type logFile struct {
 	// startPosition is the log position of the first frame. Positions count the
 	// frame bytes since the oldest file at Open, and are never stored.
 	startPosition int64
-	// isDamaged ends the file at its next frame, and keeps it from being recycled. Log.mutex and maintenanceMutex guard it.
-	isDamaged bool
+	// isRetired, after damage or for erasure, ends the file at its next frame and keeps it from being recycled.
+	// Log.mutex and maintenanceMutex guard it.
+	isRetired bool
 }
 
 func (file *logFile) getOffset(position int64) int64 {

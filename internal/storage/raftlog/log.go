@@ -67,6 +67,7 @@ type Log struct {
 	durablePosition  int64
 	evictedPosition  int64
 	stats            Stats
+	erasure          erasureTargets
 }
 
 // GetDiskState returns the state determined by Open.

@@ -42,6 +42,8 @@ type PinningGroup struct {
 	Group GroupID
 	// Index is the lowest truncation index that releases them.
 	Index uint64
+	// ForcedIndex, unless 0, ends the entries that must be erased although another member may lack them.
+	ForcedIndex uint64
 }
 
 // getPinningDistance returns a distance between 3/4 of retentionBytes and all of
@@ -54,16 +56,20 @@ func getPinningDistance(group GroupID, retentionBytes int64) int64 {
 
 // ListPinningGroups returns the groups that have entries more than 3/4 to 1 times
 // retentionBytes, depending on the group, before the end of the log. retentionBytes
-// is clamped to between a quarter of Config.RetentionBytes and all of it. The call
-// costs one comparison per group, and is meant to be polled.
+// is clamped to between a quarter of Config.RetentionBytes and all of it. It adds
+// the groups of RequestTruncation. The call is cheap, and meant to be polled.
 func (log *Log) ListPinningGroups(retentionBytes int64) []PinningGroup {
 	retentionBytes = min(max(retentionBytes, log.config.RetentionBytes/4), log.config.RetentionBytes)
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	var pinning []PinningGroup
 	for _, group := range log.groups {
+		index := log.erasure.matched.findErasedIndex(group)
 		if limit := log.durablePosition - getPinningDistance(group.id, retentionBytes); group.hasEntryBefore(limit) {
-			pinning = append(pinning, PinningGroup{group.id, group.baseIndex + uint64(countLocationsBefore(group.locations, limit))})
+			index = max(index, group.baseIndex+uint64(countLocationsBefore(group.locations, limit)))
+		}
+		if index > 0 {
+			pinning = append(pinning, PinningGroup{group.id, index, log.erasure.forced.findErasedIndex(group)})
 		}
 	}
 	return pinning
@@ -101,7 +107,7 @@ func (log *Log) getRetainedBytesLocked() int64 {
 
 func (log *Log) needsNextFileLocked() bool {
 	active := log.files[len(log.files)-1]
-	return log.nextFile == nil && log.activeFrameCount > 0 && (active.isDamaged || active.getOffset(log.pending.position) >= active.capacity/2)
+	return log.nextFile == nil && log.activeFrameCount > 0 && (active.isRetired || active.getOffset(log.pending.position) >= active.capacity/2)
 }
 
 func (log *Log) prepareNextFile() error {
@@ -194,7 +200,7 @@ func (log *Log) releaseFile(file *logFile) error {
 	if err := errors.Join(err, file.handle.Close(), log.removeIndex(file.number)); err != nil {
 		return err
 	}
-	if len(log.freeFiles) < maxFreeFileCount && !file.isDamaged {
+	if len(log.freeFiles) < maxFreeFileCount && !file.isRetired {
 		err = fs.Rename(path, log.getPath(file.number, freeSuffix))
 		if err == nil {
 			log.freeFiles = append(log.freeFiles, freeFile{file.number, info.Size()})

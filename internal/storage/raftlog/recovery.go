@@ -219,7 +219,7 @@ func (replay *recovery) replayFile(number uint64) error {
 				return err
 			}
 			frame := positionRange{log.pending.position, log.pending.position + frameHeaderBytes + int64(len(payload))}
-			replay.damagedFrames, file.isDamaged = append(replay.damagedFrames, frame), true
+			replay.damagedFrames, file.isRetired = append(replay.damagedFrames, frame), true
 		}
 		if err := replay.replayFrame(header, payload); err != nil {
 			return fmt.Errorf("%w: frame at offset %d: %w", ErrDamaged, offset, err)

@@ -84,7 +84,7 @@ func (log *Log) assignFileLocked(frame *pendingFrame) (file *logFile, sealed boo
 	}
 	// The first frame never seals: a checkpoint larger than a file would otherwise
 	// cause endless rotation.
-	if log.activeFrameCount == 1 || !file.isDamaged && file.getOffset(frame.getEndPosition()) < file.capacity {
+	if log.activeFrameCount == 1 || !file.isRetired && file.getOffset(frame.getEndPosition()) < file.capacity {
 		return file, false
 	}
 	log.activateFileLocked(log.nextFile)
