@@ -82,11 +82,13 @@ type Write struct {
 	Shard uint32
 	// IsPipelined marks the writes of the shard's single asynchronous writer. No other write has its keys.
 	IsPipelined bool `json:",omitzero"`
-	Operations  []Operation
+	// IsExpiry marks the delete by an expiry rule of the key's previous write. It precedes the key's later writes.
+	IsExpiry   bool `json:",omitzero"`
+	Operations []Operation
 	// Receipt is a key that only this write creates. If the write was not acknowledged, nothing deletes it.
 	Receipt      string `json:",omitzero"`
 	Call, Return time.Duration
-	// ReceiptReadAt is when a read first returned the receipt, if one did.
+	// ReceiptReadAt is when a read first returned the receipt, if one did, or when an expiry was known to have applied.
 	ReceiptReadAt time.Duration `json:",omitzero"`
 	// ReceiptMissedAt is when a read found no receipt, although a later write of the same client was acknowledged.
 	ReceiptMissedAt time.Duration `json:",omitzero"`
@@ -181,6 +183,13 @@ type TimeRead struct {
 	Key          string
 	Value        Hash
 	Call, Return time.Duration
+}
+
+// Expiry is a value with a deadline that was no longer its key's at MissedAt.
+type Expiry struct {
+	Key                string
+	Value              Hash
+	Deadline, MissedAt time.Duration
 }
 
 // Doorbell is a notification that a watcher received.
@@ -346,6 +355,7 @@ type History struct {
 	Scans           []*Scan
 	RootReads       []RootRead
 	TimeReads       []TimeRead
+	Expiries        []Expiry
 	Doorbells       []Doorbell
 	Arrivals        []*Arrivals
 	FreshnessClaims []FreshnessClaim

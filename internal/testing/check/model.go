@@ -154,7 +154,7 @@ func (s *shardModel) mayHaveApplied(write *Write) bool {
 
 // isOrderedBefore reports whether a must precede b, given that both were applied and share a key.
 func isOrderedBefore(a, b *Write) bool {
-	if a.IsPipelined {
+	if a.IsPipelined || a.IsExpiry || b.IsExpiry {
 		return a.ID < b.ID
 	}
 	return a.Outcome == OutcomeChanged && (a.Return < b.Call || b.Outcome == OutcomeChanged && a.Position.compare(b.Position) < 0)

@@ -69,6 +69,7 @@ var validators = []struct {
 	{"proofs_valid", validateProofs},
 	{"scans_exact", validateScans},
 	{"times_exact", validateTimeReads},
+	{"expiry_exact", validateExpiries},
 	{"doorbell_order", validateDoorbellOrder},
 	{"roots_committed", validateRoots},
 	{"convergence", validateConvergence},

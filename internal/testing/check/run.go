@@ -317,6 +317,7 @@ func (r *run) recordHistory(parent context.Context) error {
 		actors.Go(func() { r.runGroup(ctx) })
 		actors.Go(func() { r.runStoredCursorGroups(ctx) })
 		actors.Go(func() { r.runHeldConsumer(ctx) })
+		actors.Go(func() { r.runExpiringWriter(ctx) })
 	}
 	actors.Go(func() { r.runHTTPWatcher(ctx) })
 	actors.Go(func() { r.runScanner(ctx) })

@@ -61,6 +61,7 @@ func newSample() *sample {
 		{0, "x", x1, 350 * millisecond, 351 * millisecond}, {0, "x", x3, 500 * millisecond, 501 * millisecond}}
 	s.Initial, s.Final = []Snapshot{{s.roots[0], s.contents[0]}}, []Snapshot{{s.roots[4], maps.Clone(s.contents[4])}}
 	s.RootReads = []RootRead{{0, s.roots[3], 120 * millisecond, 121 * millisecond}}
+	s.Expiries = []Expiry{{Key: "p/b", Value: b1, Deadline: 90 * millisecond, MissedAt: 2 * time.Second}}
 	s.TimeReads = []TimeRead{
 		{At: -750 * millisecond, Root: s.roots[0], Key: "p/a", Call: time.Second, Return: time.Second},
 		{At: 250 * millisecond, Root: s.roots[3], Key: "p/b", Call: time.Second, Return: time.Second},
@@ -400,6 +401,10 @@ var invalidHistories = map[string]map[string]func(*sample){
 			_, repeat := s.insertExpiredTarget()
 			repeat.Changes = nil
 		},
+	},
+	"expiry_exact": {
+		"an early failure of the rewrite": func(s *sample) { s.Expiries[0].MissedAt = 50 * millisecond },
+		"an early root":                   func(s *sample) { s.Expiries[0].Deadline = time.Second },
 	},
 	"times_exact": {
 		"another value":    func(s *sample) { s.TimeReads[0].Value = hashText("a1") },

@@ -76,11 +76,21 @@ func (r *run) beginWrite(write *Write) bool {
 		r.inFlightCount.Add(-1)
 		return false
 	}
+	r.recordCall(write)
+	return true
+}
+
+// beginDependentWrite is beginWrite for a write that another one in flight waits for, also during a pause.
+func (r *run) beginDependentWrite(write *Write) {
+	r.inFlightCount.Add(1)
+	r.recordCall(write)
+}
+
+func (r *run) recordCall(write *Write) {
 	r.record(func(h *History) {
 		write.ID, write.Call, write.Outcome = len(h.Writes), r.getTime(), OutcomeUnknown
 		h.Writes = append(h.Writes, write)
 	})
-	return true
 }
 
 func classifyResult(result client.WriteResult, err error) Outcome {
