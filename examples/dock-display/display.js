@@ -16,11 +16,12 @@ const settings = new URLSearchParams(location.hash.slice(1));
 const depot = settings.get("depot") ?? "";
 const nodeURLs = settings.getAll("node").map((url) => url.replace(/\/$/, ""));
 const defaultQuery = settings.get("search") ?? "";
-const prefix = `{${depot}}/parcels/`;
+const prefix = `docks/${depot}/`;
 
 const parcels = new ParcelList();
 const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
-let hasSnapshot = false;
+/** @type {Date | undefined} */
+let lastLiveTime;
 let pageIndex = 0;
 let lastInputTime = -Infinity;
 let isRenderScheduled = false;
@@ -89,7 +90,7 @@ function renderPage() {
 
   const total = `${parcels.size.toLocaleString()} ${parcels.size === 1 ? "parcel" : "parcels"}`;
   setText(getElement("summary"), searchInput.value.trim() ? `${matches.length.toLocaleString()} of ${total}` : total);
-  setText(getElement("empty"), hasSnapshot && parcels.size === 0 ? `No parcels under ${prefix}` : "");
+  setText(getElement("empty"), lastLiveTime && parcels.size === 0 ? `No parcels under ${prefix}` : "");
   setText(getElement("page"), `Page ${pageIndex + 1} of ${pageCount}`);
 }
 
@@ -108,9 +109,6 @@ function selectPage(index) {
   pageIndex = index;
   renderPage();
 }
-
-/** @type {Date | undefined} */
-let lastLiveTime;
 
 /** @param {string} staleReason */
 function renderStatus(staleReason) {
@@ -152,15 +150,14 @@ setInterval(() => {
 
 if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localhost|127\.0\.0\.1|\[::1\])(:\d+)?$)/.test(url))) {
   renderStatus("a token needs node=https://HOST:PORT, unless the node is on this machine");
-} else if (/^[^{}]+$/.test(depot) && nodeURLs.length > 0) {
-  document.title = getElement("depot").textContent = `${depot} docks`;
+} else if (depot && nodeURLs.length > 0) {
+  document.title = getElement("depot").textContent = `${depot.replace(/[{}]/g, "")} docks`;
   followPrefix({
     nodeURLs,
     token: settings.get("token") ?? "",
     prefix,
-    onDiff(changes, isSnapshot) {
-      parcels.applyDiff(changes, isSnapshot, prefix.length);
-      hasSnapshot = true;
+    onDiff(shard, changes, isSnapshot) {
+      parcels.applyDiff(shard, changes, isSnapshot, prefix.length);
       scheduleRender();
     },
     onStatus: renderStatus,

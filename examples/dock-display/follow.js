@@ -2,12 +2,12 @@
 
 /**
  * @typedef {{kind: "add" | "update" | "delete", key?: string, key_base64?: string, value?: string, value_base64?: string}} Change
- * @typedef {{changes: Change[], cursor: string, snapshot_begin?: boolean, snapshot_end?: boolean, caught_up?: boolean, root?: string}} Batch
+ * @typedef {{shard: number, changes: Change[], cursor: string, snapshot_begin?: boolean, snapshot_end?: boolean, caught_up?: boolean, root?: string}} Batch
  * @typedef {object} FollowOptions
  * @property {string[]} nodeURLs
  * @property {string} token Empty for a cluster that needs none.
- * @property {string} prefix Must contain a complete {tag}, so that one shard and one cursor cover it.
- * @property {(changes: Change[], isSnapshot: boolean) => void} onDiff Receives whole diffs only.
+ * @property {string} prefix
+ * @property {(shard: number, changes: Change[], isSnapshot: boolean) => void} onDiff Receives whole diffs only.
  * @property {(staleReason: string) => void} onStatus Receives "" while the copy is current, and otherwise the known causes.
  */
 
@@ -104,10 +104,9 @@ async function* readEvents(body, onData) {
  * @param {FollowOptions} options
  */
 export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }) {
-  // cursor and pendingChanges advance together and outlive a connection, so a diff resumes in the middle.
-  let cursor = "";
-  /** @type {Change[]} */
-  let pendingChanges = [];
+  // A shard's cursor and pendingChanges advance together and outlive a connection, so a diff resumes in the middle.
+  /** @type {Map<number, {cursor: string, pendingChanges: Change[]}>} */
+  const shards = new Map();
   let backoffMs = MIN_BACKOFF_MS;
   let caughtUpTime = -Infinity;
   // The first reason of an outage stays on display, and so do the set-up errors of nodes while others are tried.
@@ -129,14 +128,14 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
 
   /** @param {Batch} batch */
   function applyBatch(batch) {
-    if (batch.snapshot_begin) pendingChanges = [];
+    const pendingChanges = (!batch.snapshot_begin && shards.get(batch.shard)?.pendingChanges) || [];
     for (const change of batch.changes) pendingChanges.push(change);
-    cursor = batch.cursor;
+    shards.set(batch.shard, { cursor: batch.cursor, pendingChanges });
     if (!batch.root) return;
     try {
-      onDiff(pendingChanges.splice(0), Boolean(batch.snapshot_end));
+      onDiff(batch.shard, pendingChanges.splice(0), Boolean(batch.snapshot_end));
     } catch (error) {
-      cursor = ""; // The copy may hold a part of the diff, so only a snapshot can repair it.
+      shards.delete(batch.shard); // The copy may hold a part of the diff, so only a snapshot can repair it.
       throw new SetupError(`the page cannot apply an update (${error})`);
     }
   }
@@ -147,9 +146,10 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
    * @param {() => void} resetTimeout
    */
   async function readStream(nodeURL, signal, resetTimeout) {
-    const query = new URLSearchParams({ prefix, allow_resnapshot: "true", ...(cursor && { cursor }) });
+    // The cursors of hundreds of shards do not fit in a URL.
+    const body = new URLSearchParams({ prefix, allow_resnapshot: "true", cursor: [...shards.values()].map(({ cursor }) => cursor).join() });
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
-    const response = await fetch(`${nodeURL}/v1/follow?${query}`, { headers, signal, cache: "no-store" });
+    const response = await fetch(`${nodeURL}/v1/follow`, { method: "POST", body, headers, signal, cache: "no-store" });
     await checkResponse(response);
     problemsByURL.delete(nodeURL);
     const clock = new StreamClock();
@@ -157,22 +157,27 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
       resetTimeout();
       if (clock.isLagging) reportStatus(true); // One event can take long to arrive.
     };
-    let isCaughtUp = false;
-    let staleHeartbeatCount = 0;
+    const shardCount = Number(response.headers.get("Rootdiff-Shard-Count"));
+    const caughtUpShards = new Set();
+    let staleShardCount = 0;
+    let cutOffHeartbeatCount = 0;
     for await (const { type, data } of readEvents(/** @type {ReadableStream<BufferSource>} */ (response.body), handleData)) {
       if (type === "error") throw createError(data);
       if (type === "heartbeat") {
-        staleHeartbeatCount = data.stale_shards.length > 0 ? staleHeartbeatCount + 1 : 0;
+        staleShardCount = data.stale_shards.length;
+        cutOffHeartbeatCount = 2 * staleShardCount > shardCount ? cutOffHeartbeatCount + 1 : 0;
         clock.recordHeartbeat(data.elapsed_ms);
       }
       if (type === "message") {
         applyBatch(data);
-        isCaughtUp = Boolean(data.caught_up);
+        if (data.caught_up) caughtUpShards.add(data.shard);
+        else caughtUpShards.delete(data.shard);
         backoffMs = MIN_BACKOFF_MS;
       }
-      if (staleHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("the shard is unavailable");
-      if (staleHeartbeatCount > 0) caughtUpTime = -Infinity;
-      else if (isCaughtUp) caughtUpTime = performance.now();
+      // If only a few shards are stale, another node would probably do no better, and the rest stay current here.
+      if (cutOffHeartbeatCount > MAX_STALE_HEARTBEAT_COUNT) throw new Error("most shards are unavailable");
+      if (staleShardCount > 0) caughtUpTime = -Infinity;
+      else if (caughtUpShards.size >= shardCount) caughtUpTime = performance.now();
       reportStatus(clock.isLagging);
       if (clock.delayMs > MAX_QUEUE_DELAY_MS) throw new Error(`the stream is ${Math.round(clock.delayMs)} ms behind`);
     }
@@ -192,8 +197,8 @@ export async function followPrefix({ nodeURLs, token, prefix, onDiff, onStatus }
     await readStream(nodeURL, connection.signal, resetTimeout).catch(async (error) => {
       console.warn(`${(connection.signal.reason ?? error).message} (${nodeURL})`);
       if (error instanceof SetupError) problemsByURL.set(nodeURL, error.message);
-      else if (!cursor && connection.signal.aborted) problemsByURL.set(nodeURL, UNREACHABLE_REASON);
-      else if (!cursor && error instanceof TypeError) problemsByURL.set(nodeURL, await diagnoseNode(nodeURL));
+      else if (shards.size === 0 && connection.signal.aborted) problemsByURL.set(nodeURL, UNREACHABLE_REASON);
+      else if (shards.size === 0 && error instanceof TypeError) problemsByURL.set(nodeURL, await diagnoseNode(nodeURL));
       caughtUpTime = -Infinity;
       reportStatus(false);
     });

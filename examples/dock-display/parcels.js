@@ -1,7 +1,7 @@
 // The page's copy of one depot's parcels. It has no DOM, so its cost does not depend on what is shown.
 
 /** @typedef {import("./follow.js").Change} Change */
-/** @typedef {{id: string, status: string, dock: string, destination: string, updatedAt: Date | string, searchText: string}} Parcel */
+/** @typedef {{shard: number, id: string, status: string, dock: string, destination: string, updatedAt: Date | string, searchText: string}} Parcel */
 
 // More than a cell can show.
 const MAX_FIELD_LENGTH = 200;
@@ -43,15 +43,16 @@ function parseFields(value) {
 }
 
 /**
- * @param {string} id
+ * @param {number} shard
+ * @param {string} id The rest of the key, which is normally a tag.
  * @param {string} value
  * @returns {Parcel}
  */
-function parseParcel(id, value) {
+function parseParcel(shard, id, value) {
   const fields = parseFields(value);
   const [status, dock, destination] = [fields.status, fields.dock, fields.destination].map(formatField);
   const updatedAt = parseTime(formatField(fields.updated_at));
-  return { id: formatField(id), status, dock, destination, updatedAt, searchText: [id, status, dock, destination].join("\n").toLowerCase() };
+  return { shard, id: formatField(id.replace(/^\{(.+)\}$/, "$1")), status, dock, destination, updatedAt, searchText: [id, status, dock, destination].join("\n").toLowerCase() };
 }
 
 export class ParcelList {
@@ -60,28 +61,37 @@ export class ParcelList {
   /** @type {string[]} Sorted, unless #needsSort. It may hold deleted and repeated IDs until then. */
   #ids = [];
   #needsSort = false;
+  /** @type {Map<number, Set<string>>} */
+  #idsByShard = new Map();
 
   get size() {
     return this.#parcelsByID.size;
   }
 
   /**
+   * @param {number} shard
    * @param {Change[]} changes
    * @param {boolean} isSnapshot
    * @param {number} prefixLength
    */
-  applyDiff(changes, isSnapshot, prefixLength) {
+  applyDiff(shard, changes, isSnapshot, prefixLength) {
+    const shardIDs = this.#idsByShard.get(shard) ?? new Set();
+    this.#idsByShard.set(shard, shardIDs);
     if (isSnapshot) {
-      this.#parcelsByID.clear();
-      this.#ids = [];
+      // After a restore to another shard count, another shard may have delivered an ID since.
+      for (const id of shardIDs) if (this.#parcelsByID.get(id)?.shard === shard) this.#parcelsByID.delete(id);
+      this.#needsSort ||= shardIDs.size > 0;
+      shardIDs.clear();
     }
     for (const { kind, key, key_base64, value = "(binary value)" } of changes) {
       const id = key?.slice(prefixLength) ?? `base64:${key_base64}`;
       if (kind === "delete") {
         this.#parcelsByID.delete(id);
+        shardIDs.delete(id);
       } else {
         if (!this.#parcelsByID.has(id)) this.#ids.push(id);
-        this.#parcelsByID.set(id, parseParcel(id, value));
+        this.#parcelsByID.set(id, parseParcel(shard, id, value));
+        shardIDs.add(id);
       }
       this.#needsSort ||= kind !== "update";
     }

@@ -12,7 +12,8 @@ import { test, type TestContext } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { binaryPath, Cluster, drawBasePort, repositoryDirectory, startProcess, waitUntil, type ClusterNode, type Operation } from "./cluster.js";
 
-const PREFIX = "{oslo}/parcels/";
+// This depot has one shard, so that its parcels can be written in batches.
+const PREFIX = "docks/{oslo}/";
 const CONTENT_TYPES: Record<string, string> = { ".html": "text/html", ".js": "text/javascript", ".css": "text/css" };
 
 async function startServer(context: TestContext, listener: RequestListener): Promise<string> {
@@ -77,7 +78,7 @@ async function startFixture(context: TestContext, ...devArguments: string[]) {
     cluster,
     statusesByID,
     listExpectedRows,
-    formatURL: (nodeURLs = cluster.liveNodes.map((node) => `http://${node.http_address}`), depot = "oslo") =>
+    formatURL: (nodeURLs = cluster.liveNodes.map((node) => `http://${node.http_address}`), depot = "{oslo}") =>
       `${origin}/#depot=${depot}&token=${token}${nodeURLs.map((url) => `&node=${url}`).join("")}`,
     /** Deletes the parcels if status is undefined. */
     writeParcels(firstIndex: number, count: number, status?: string, paddingLength = 0) {
@@ -156,7 +157,7 @@ test("a node kill in the middle of a diff resumes on another node without a repe
       const upstream = createRequest(`http://${node.http_address}${request.url}`, { method: request.method, headers: request.headers });
       response.on("close", () => upstream.destroy());
       // An open stream goes silent instead of being reset, so that the page receives every counted change.
-      upstream.on("error", () => response.headersSent || response.destroy()).end();
+      request.pipe(upstream.on("error", () => response.headersSent || response.destroy()));
       upstream.on("response", (body) => {
         response.writeHead(body.statusCode!, body.headers);
         body.on("end", () => response.end());
@@ -219,6 +220,35 @@ test("a resnapshot removes the parcels that were deleted during an outage", asyn
   await waitUntil(async () => {
     await writeParcels(20, 1, String(Date.now()));
     assert.match(await (await cluster.sendRequest(`/v1/shards/${shard}/diff?from=${cursor}`)).text(), /resnapshot/);
+  });
+  await page.unrouteAll();
+  await waitUntilLive(page);
+});
+
+test("a depot on every shard follows moves, and keeps the other shards' parcels through a resnapshot", async (context) => {
+  const { cluster, statusesByID, formatURL, waitUntilLive } = await startFixture(context, "--retention", "2s");
+  async function moveParcel(index: number, from: string, to: string) {
+    const id = `FW${100 + index}`;
+    if (to === "oslo") statusesByID.set(id, from);
+    else statusesByID.delete(id);
+    return cluster.writeBatch([{ kind: "delete", key: `docks/${from}/{${id}}` }, { kind: "put", key: `docks/${to}/{${id}}`, value: from }]);
+  }
+  const shards = await Promise.all(Array.from({ length: 60 }, async (_, index) => (await moveParcel(index, "bergen", "oslo")).shard));
+  assert.equal(new Set(shards).size, 8);
+  const page = await openPage(context, formatURL(undefined, "oslo").replace(/&token=[^&]+/, ""));
+  await waitUntilLive(page);
+  for (let index = 1; index < 60; index += 3) await moveParcel(index, "oslo", "hamburg");
+  await waitUntilLive(page);
+
+  await page.route("**/v1/follow*", (route) => route.abort());
+  for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGSTOP");
+  await waitForBanner(page, /waiting for the cluster/);
+  for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGCONT");
+  const { cursor } = (await cluster.listShards())[shards[0]];
+  await moveParcel(0, "oslo", "hamburg");
+  await waitUntil(async () => {
+    await cluster.writeBatch([{ kind: "put", key: "parcels/{FW100}", value: String(Date.now()) }]);
+    assert.match(await (await cluster.sendRequest(`/v1/shards/${shards[0]}/diff?from=${cursor}`)).text(), /resnapshot/);
   });
   await page.unrouteAll();
   await waitUntilLive(page);
@@ -294,7 +324,7 @@ test("the page works over TLS, and names an untrusted CA and a server that is no
   const adminFlags = [...getFlags("operator"), "--endpoints", `127.0.0.1:${port}`, "--timeout", "60s"];
   runCommand("cluster", "init", "--replicas", "1", "--shards", "1", ...adminFlags);
   runCommand("put", `${PREFIX}FW1`, '{"status":"loaded"}', ...adminFlags);
-  const url = `${origin}/#depot=oslo&token=${runCommand("token", "create", "display", "--prefix", PREFIX, ...adminFlags)}&node=`;
+  const url = `${origin}/#depot={oslo}&token=${runCommand("token", "create", "display", "--prefix", PREFIX, ...adminFlags)}&node=`;
 
   const untrustingPage = await openPage(context, `${url}https://127.0.0.1:${port + 1}`);
   await waitForBanner(untrustingPage, /trusts the cluster's CA/);
@@ -315,7 +345,7 @@ test("behind a slow link the banner shows until the queued changes have arrived"
   let isSlow = false;
   const proxyURL = await startServer(context, (request, response) => {
     const upstream = createRequest(`http://${cluster.liveNodes[0].http_address}${request.url}`, { method: request.method, headers: request.headers });
-    upstream.on("error", () => response.destroy()).end();
+    request.pipe(upstream.on("error", () => response.destroy()));
     upstream.on("response", (body) => {
       response.writeHead(body.statusCode!, body.headers);
       let queue = Buffer.alloc(0);
@@ -418,7 +448,7 @@ test("the page handles odd values, scanners, keyboards, tablets and wrong settin
 
   await context.test("a depot without parcels names its prefix", async () => {
     await loadPage(formatURL(undefined, "Oslo").replace(/&token=[^&]+/, ""));
-    await page.getByText("No parcels under {Oslo}/parcels/").waitFor();
+    await page.getByText("No parcels under docks/Oslo/").waitFor();
   });
 
   await context.test("the banner names each wrong address beside a lost quorum", async (subtest) => {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -195,6 +196,7 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 	if err != nil {
 		return err
 	}
+	e.response.Header().Set("Rootdiff-Shard-Count", strconv.Itoa(len(shards)))
 	// New snapshots are exact too, but would not continue from the cursors in the query.
 	acceptsSnapshots := request.AllowResnapshot && len(request.Cursors) == 0
 	lastEventID := e.request.Header.Get("Last-Event-ID")

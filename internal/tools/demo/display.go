@@ -42,7 +42,7 @@ func (d *Demo) createDisplayURL(ctx context.Context) (_ string, err error) {
 	}
 	defer func() { err = errors.Join(err, connection.Close()) }()
 	token, err := rootdiffv1.NewAdminClient(connection).CreateToken(ctx, &rootdiffv1.CreateTokenRequest{
-		Name: "dock-display", Rights: []string{"read"}, Prefixes: [][]byte{[]byte(formatParcelPrefix(displayDepot))},
+		Name: "dock-display", Rights: []string{"read"}, Prefixes: [][]byte{[]byte(formatDockPrefix(displayDepot))},
 	})
 	if err != nil {
 		return "", fmt.Errorf("create the dock display's token: %w", err)

@@ -17,7 +17,7 @@ const (
 )
 
 var (
-	// depots are the tags of the demo's keys, which have the form {depot}/parcels/ID.
+	// A parcel has the key parcels/{ID}, and docks/DEPOT/{ID} in its depot. One batch moves both.
 	depots   = []string{"antwerp", "bremen", "felixstowe", "gdansk", "genoa", "hamburg", "le-havre", "piraeus", "rotterdam", "valencia"}
 	statuses = []string{"announced", "received", "in-customs", "sorted", "loaded"}
 )
@@ -32,14 +32,16 @@ type parcel struct {
 
 // traffic writes parcel updates and keeps its own record of what the store must hold.
 type traffic struct {
-	client            *client.Client
-	random            *rand.Rand
-	expected          map[string][]byte
+	client   *client.Client
+	random   *rand.Rand
+	expected map[string][]byte
+	// depots has the depot of each parcel, or "".
+	depots            [parcelCount]string
 	acknowledgedCount atomic.Int64
 	firstFailure      atomic.Pointer[error]
 }
 
-func formatParcelPrefix(depot string) string { return "{" + depot + "}/parcels/" }
+func formatDockPrefix(depot string) string { return "docks/" + depot + "/" }
 
 func (t *traffic) recordResult(_ client.WriteResult, err error) {
 	if err != nil {
@@ -49,12 +51,14 @@ func (t *traffic) recordResult(_ client.WriteResult, err error) {
 	t.acknowledgedCount.Add(1)
 }
 
+// writeParcel updates a parcel. Of ten writes, one removes it, and one moves it to another depot.
 func (t *traffic) writeParcel(ctx context.Context) error {
 	index := t.random.IntN(parcelCount)
-	key := fmt.Sprintf("%sFW%06d", formatParcelPrefix(depots[index%len(depots)]), index)
-	if t.random.IntN(10) == 0 {
-		delete(t.expected, key)
-		return t.client.DeleteAsync(ctx, []byte(key), t.recordResult)
+	tag, previousDepot, depot := fmt.Sprintf("{FW%06d}", index), t.depots[index], t.depots[index]
+	if choice := t.random.IntN(10); choice == 0 {
+		depot = ""
+	} else if choice == 1 || depot == "" {
+		depot = depots[t.random.IntN(len(depots))]
 	}
 	value, err := json.Marshal(parcel{
 		Status: statuses[t.random.IntN(len(statuses))], Dock: 1 + t.random.IntN(12), Destination: depots[(index/len(depots))%len(depots)],
@@ -63,8 +67,24 @@ func (t *traffic) writeParcel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.expected[key] = value
-	return t.client.PutAsync(ctx, []byte(key), value, t.recordResult)
+	var operations []client.Operation
+	putKey := func(key string) {
+		t.expected[key], operations = value, append(operations, client.Operation{Kind: client.OperationPut, Key: []byte(key), Value: value})
+	}
+	deleteKey := func(key string) {
+		delete(t.expected, key)
+		operations = append(operations, client.Operation{Kind: client.OperationDelete, Key: []byte(key)})
+	}
+	if previousDepot != "" && previousDepot != depot {
+		deleteKey(formatDockPrefix(previousDepot) + tag)
+	}
+	if t.depots[index] = depot; depot == "" {
+		deleteKey("parcels/" + tag)
+	} else {
+		putKey("parcels/" + tag)
+		putKey(formatDockPrefix(depot) + tag)
+	}
+	return t.client.BatchAsync(ctx, operations, t.recordResult)
 }
 
 // writeFor writes at the given rate for duration, and waits for every acknowledgement.
