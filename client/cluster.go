@@ -205,7 +205,7 @@ func (c *cluster) runMonitor() {
 	c.mutex.RUnlock()
 	for _, stream := range streams {
 		isActive = stream.handleTick(isLate) || isActive
-		if stream.lane == writeLane && stream.getEarliestDeadline(now) != 0 {
+		if stream.lane == writeLane && stream.getDeadlineLimits(now).infeasible != 0 {
 			c.checkWritersBy(now)
 		}
 	}

@@ -181,10 +181,10 @@ func (e *exchange) wakeIfSendable(now time.Duration) {
 	}
 }
 
-func (e *exchange) getEarliestDeadline(now time.Duration) time.Duration {
+func (e *exchange) getDeadlineLimits(now time.Duration) deadlineLimits {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.window.getEarliestDeadline(now)
+	return e.window.getDeadlineLimits(now)
 }
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {

@@ -244,7 +244,7 @@ func (w *shardWriter) handleTick(now time.Duration) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
 	}
 	if w.isScheduled && w.stream != nil {
-		w.refuseLateWrites(now, w.stream.getEarliestDeadline(now))
+		w.refuseLateWrites(now, w.stream.getDeadlineLimits(now))
 	}
 	for _, batch := range w.queue {
 		if batch.earliestDeadline <= now {
@@ -269,14 +269,15 @@ func (w *shardWriter) abandonUntil(batch *writeBatch, lastDeadline time.Duration
 
 var errTooLate = fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "the shard's node is congested, and would not answer the write before its deadline"), context.DeadlineExceeded)
 
-// refuseLateWrites fails the unsent writes with a deadline up to earliestDeadline; see writeWindow. A batch
+// refuseLateWrites fails the unsent writes whose deadline has passed or is within limits; see writeWindow. Unless it is infeasible, a batch
 // first waits for a third of its timeout, so that a brief congestion does not refuse every write with a short one.
-func (w *shardWriter) refuseLateWrites(now, earliestDeadline time.Duration) {
-	if earliestDeadline == 0 {
-		return
-	}
+func (w *shardWriter) refuseLateWrites(now time.Duration, limits deadlineLimits) {
 	for _, batch := range w.queue {
-		lastDeadline := min(earliestDeadline, now+2*(now-batch.createdAt))
+		// A process that is short of CPU can reach a write after its deadline, but before the monitor does.
+		if batch.sequence == 0 && batch.earliestDeadline <= now {
+			w.abandonUntil(batch, now, w.newAbandonError(batch, context.DeadlineExceeded))
+		}
+		lastDeadline := max(limits.infeasible, min(limits.risky, now+2*(now-batch.createdAt)))
 		if batch.sequence == 0 && batch.earliestDeadline <= lastDeadline {
 			w.abandonUntil(batch, lastDeadline, errTooLate)
 		}

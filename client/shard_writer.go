@@ -198,7 +198,7 @@ func (w *shardWriter) appendWrites(message *writeMessage) {
 		return
 	}
 	w.isScheduled = false
-	w.refuseLateWrites(message.sentAt, message.earliestDeadline)
+	w.refuseLateWrites(message.sentAt, message.limits)
 	for batch := w.getNextBatch(); batch != nil && len(message.packed) < messageBytes; batch = w.getNextBatch() {
 		if batch.sequence == 0 {
 			w.assignSequence(batch, message.wallTime)

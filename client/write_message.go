@@ -44,8 +44,7 @@ type writeMessage struct {
 	packed []byte
 	// wallTime is the time of sentAt.
 	wallTime time.Time
-	// Unsent writes with a deadline up to earliestDeadline are refused.
-	earliestDeadline time.Duration
+	limits   deadlineLimits
 	// timeout is that of the last batch, and uploadEndBytes its end in the stream's uploadProgress.
 	timeout        time.Duration
 	uploadEndBytes uint64
@@ -74,7 +73,7 @@ func (e *exchange) packWrites(message *writeMessage, now time.Duration) {
 		return
 	}
 	message.attempts, e.spareAttempts = e.spareAttempts, nil
-	message.sentAt, message.earliestDeadline, message.uploadEndBytes = now, e.window.getEarliestDeadline(now), e.upload.sentBytes
+	message.sentAt, message.limits, message.uploadEndBytes = now, e.window.getDeadlineLimits(now), e.upload.sentBytes
 	maxBytes := min(e.window.getRoomBytes(now), messageBytes)
 	e.mutex.Unlock()
 

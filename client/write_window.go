@@ -20,6 +20,8 @@ const (
 	// A write stops counting one to two writeAgePeriods after it was sent, so that a stuck shard does not close
 	// the window for the node's other shards.
 	writeAgePeriod = 500 * time.Millisecond
+	// latencyWeight is the number of answers over which their latency is averaged.
+	latencyWeight = 32
 )
 
 // writeWindow is the flow control of one stream's writes. It keeps as many bytes in flight as the node has
@@ -34,6 +36,8 @@ type writeWindow struct {
 	// answeredBytes is decayed exponentially until answeredAt.
 	answeredBytes float64
 	answeredAt    time.Duration
+	// latency is a moving average over the answers.
+	latency time.Duration
 	// inFlight holds the unanswered bytes of the last two writeAgePeriods.
 	inFlight [2]struct {
 		period    time.Duration
@@ -59,6 +63,7 @@ func (w *writeWindow) recordAnswer(now, sentAt time.Duration, byteCount int, isR
 		slot.byteCount -= byteCount
 	}
 	if !isRefused {
+		w.latency += (min(now-sentAt, 2*writeAgePeriod) - w.latency) / latencyWeight
 		// Answers come in bursts at the node's full rate, so without the discount for lateness every client
 		// would size its window for the whole node.
 		discount := float64(w.getTargetLatency()) / float64(max(now-sentAt, w.getTargetLatency()))
@@ -100,12 +105,21 @@ func (w *writeWindow) admitSend(now time.Duration) bool {
 	return false
 }
 
-// getEarliestDeadline returns the deadline below which an unsent write should be refused, or 0 unless the
-// node is congested. It leaves the time for which a write counts as in flight, beyond the target. The mean latency
-// is no guide: it lags at the start of an overload, and the shards of one node differ.
-func (w *writeWindow) getEarliestDeadline(now time.Duration) time.Duration {
-	if now >= w.congestedUntil {
-		return 0
+// deadlineLimits says which unsent writes a stream refuses. The zero value refuses none.
+type deadlineLimits struct {
+	// A write with a deadline up to infeasible is refused at once, and one up to risky after a third of its timeout.
+	infeasible, risky time.Duration
+}
+
+// getDeadlineLimits returns the zero value unless the node is congested or slow. Under congestion a deadline is safe if it leaves
+// the time for which a write counts as in flight, beyond the target. The mean latency is no guide to that: it lags at the start of
+// an overload, and the shards of one node differ.
+func (w *writeWindow) getDeadlineLimits(now time.Duration) deadlineLimits {
+	switch margin := w.getTargetLatency() + writeAgePeriod; {
+	case now < w.congestedUntil:
+		return deadlineLimits{infeasible: now + min(2*w.latency, margin), risky: now + margin}
+	case w.latency > w.getTargetLatency() && now < w.answeredAt+writeAgePeriod:
+		return deadlineLimits{infeasible: now + w.latency}
 	}
-	return now + w.getTargetLatency() + writeAgePeriod
+	return deadlineLimits{}
 }

@@ -89,10 +89,33 @@ func TestCongestionRefusesAWriteAfterAThirdOfItsTimeoutAndBeforeItsAnswerWouldBe
 		window, batch, waiter := writeWindow{congestedUntil: time.Hour}, new(batchPool).take(0, 0), &writeWaiter{ready: make(chan struct{}, 1)}
 		batch.record(transaction{waiter: waiter, deadline: timeout})
 		writer := &shardWriter{cluster: &cluster{client: &Client{}}, queue: []*writeBatch{batch}}
-		writer.refuseLateWrites(expectedWait-1, window.getEarliestDeadline(expectedWait-1))
+		writer.refuseLateWrites(expectedWait-1, window.getDeadlineLimits(expectedWait-1))
 		require.Empty(t, waiter.ready, "timeout %s", timeout)
-		writer.refuseLateWrites(expectedWait, window.getEarliestDeadline(expectedWait))
+		writer.refuseLateWrites(expectedWait, window.getDeadlineLimits(expectedWait))
 		require.ErrorIs(t, waiter.err, ErrOverloaded, "timeout %s", timeout)
+	}
+}
+
+func TestWriteThatWouldNotBeAnsweredInTimeIsNotSent(t *testing.T) {
+	const now, ms = time.Minute, time.Millisecond
+	congested, slow := writeWindow{congestedUntil: time.Hour, latency: 200 * ms}, writeWindow{latency: 200 * ms, answeredAt: now}
+	for name, test := range map[string]struct {
+		window   writeWindow
+		timeout  time.Duration
+		expected error
+	}{
+		"congested node":               {congested, 300 * ms, ErrOverloaded},
+		"congested node, long timeout": {congested, 500 * ms, nil},
+		"slow node":                    {slow, 150 * ms, ErrOverloaded},
+		"slow node, long timeout":      {slow, 250 * ms, nil},
+		"formerly slow node":           {writeWindow{latency: 200 * ms, answeredAt: now - writeAgePeriod}, 150 * ms, nil},
+		"expired write":                {writeWindow{}, 0, ErrUnavailable},
+	} {
+		batch, waiter := new(batchPool).take(0, now), &writeWaiter{ready: make(chan struct{}, 1)}
+		batch.record(transaction{waiter: waiter, deadline: now + test.timeout})
+		writer := &shardWriter{cluster: &cluster{client: &Client{}}, queue: []*writeBatch{batch}}
+		writer.refuseLateWrites(now, test.window.getDeadlineLimits(now))
+		require.ErrorIs(t, waiter.err, test.expected, name)
 	}
 }
 
@@ -112,8 +135,10 @@ func TestOnlyCongestionRefusesWrites(t *testing.T) {
 		window.recordSend(now, 1000)
 		window.recordAnswer(now+roundTrip, now, 1000, false)
 	}
-	require.Zero(t, window.getEarliestDeadline(now))
+	require.Zero(t, window.getDeadlineLimits(now))
 	window.recordSend(now, 1<<20)
 	require.False(t, window.admitSend(now))
-	require.Equal(t, now+targetWriteDelay+writeAgePeriod, window.getEarliestDeadline(now))
+	limits := window.getDeadlineLimits(now)
+	require.Equal(t, now+targetWriteDelay+writeAgePeriod, limits.risky)
+	require.InDelta(t, 3*roundTrip/2, limits.infeasible-now, float64(roundTrip/2))
 }
