@@ -170,7 +170,7 @@ func drawRecoveryConfig() Config {
 	return []Config{{NodeCount: 3}, {NodeCount: 4}, {NodeCount: 6}, {NodeCount: 5, ReplicaCount: 5}, {NodeCount: 7, ShardCount: 3}}[GetSeed()%5]
 }
 
-// The lost majority keeps running, and returns with a longer log. A second recovery follows the first.
+// The lost majority keeps running, and returns with a longer log. A second recovery follows the first, and the clocks jump before each.
 func TestRecoverFromAMajorityThatReturns(t *testing.T) {
 	RunTest(t, Options{SeedCount: 3}, func(t *testing.T) {
 		cluster := StartCluster(t, drawRecoveryConfig())
@@ -181,6 +181,9 @@ func TestRecoverFromAMajorityThatReturns(t *testing.T) {
 			endLossPeriod()
 			if round == 1 {
 				loss.killLostNodes()
+			}
+			for _, index := range loss.survivors {
+				require.NoError(t, cluster.SetClockOffset(index, []time.Duration{0, 0, -30 * 24 * time.Hour, 30 * 24 * time.Hour}[rand.IntN(4)]))
 			}
 			plan, err := loss.callRecover(&rootdiffv1.RecoverRequest{LostNodeIds: loss.request.LostNodeIds, IsDryRun: true})
 			require.NoError(t, err)
@@ -397,22 +400,27 @@ func TestRecoverWaitsForSilentNodesAndEmptiesOnlyOnRequest(t *testing.T) {
 		l := newSingleShardLoss(t, Config{NodeCount: 9, ShardCount: 2})
 		cursor := l.putKey("a", "1")
 		lastID := l.status.Shards[0].NodeIds[2]
-		require.LessOrEqual(t, len(slices.DeleteFunc(slices.Clone(l.status.Shards[0].NodeIds), func(id uint32) bool { return !slices.Contains(l.status.Metadata.NodeIds, id) })), 2,
-			"this seed's metadata group must keep its majority")
 		l.lost, l.survivors = append(l.lost, l.getIndex(lastID)), slices.DeleteFunc(l.survivors, func(index int) bool { return index == l.getIndex(lastID) })
 		l.killLostNodes()
+		findFirstShard := func(response *rootdiffv1.RecoverResponse) *rootdiffv1.GroupRecovery {
+			return response.Groups[slices.IndexFunc(response.Groups, func(group *rootdiffv1.GroupRecovery) bool { return !group.IsMetadata })]
+		}
 		requireProblem := func(expected string) {
 			response, err := l.callRecover(l.request)
+			if errors.Is(err, apierror.ConditionFailed) { // The three nodes are a majority of the metadata voters too.
+				require.ErrorContains(t, err, expected)
+				return
+			}
 			require.NoError(t, err)
-			require.Equal(t, rootdiffv1.RecoveryAction_RECOVERY_ACTION_NONE, response.Groups[0].Action)
-			require.Contains(t, response.Groups[0].Problem, expected)
+			require.Equal(t, rootdiffv1.RecoveryAction_RECOVERY_ACTION_NONE, findFirstShard(response).Action)
+			require.Contains(t, findFirstShard(response).Problem, expected)
 		}
 		l.request.EmptiesLostShards = true
 		requireProblem(fmt.Sprintf("nodes [%d] may have a replica", lastID))
-		l.request = &rootdiffv1.RecoverRequest{LostNodeIds: []uint32{lastID}}
+		l.request = &rootdiffv1.RecoverRequest{LostNodeIds: l.status.Shards[0].NodeIds}
 		requireProblem("--empty-lost-shards")
 		l.request.EmptiesLostShards = true
-		require.Equal(t, rootdiffv1.RecoveryAction_RECOVERY_ACTION_EMPTY, l.requireRecovery().Groups[0].Action)
+		require.Equal(t, rootdiffv1.RecoveryAction_RECOVERY_ACTION_EMPTY, findFirstShard(l.requireRecovery()).Action)
 		l.putKey("b", "2")
 		l.requireDiff("", map[string]string{"b": "2"})
 		_, err := l.readDiff(cursor)
