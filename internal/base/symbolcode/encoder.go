@@ -1,6 +1,9 @@
 package symbolcode
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 const (
 	// A symbol of at least hashedBytes is found by a hash of that many bytes, and a table has one symbol per hash.
@@ -74,11 +77,10 @@ func (e *Encoder) Reset(table *Table) {
 // findMatch returns the longest symbol at the start of word.
 func (e *Encoder) findMatch(word uint64) match {
 	code := e.longCodes[hashWord(word)]
-	found, long := e.shortMatches[uint16(word)], e.matches[code]
-	if word&e.masks[code] == e.words[code] {
-		found = long
-	}
-	return found
+	short, long := e.shortMatches[uint16(word)], e.matches[code]
+	// The compiler emits a branch for a selection on which an address depends, and this one is unpredictable.
+	_, isLong := bits.Sub64(word&e.masks[code]^e.words[code], 1, 0)
+	return short ^ (short^long)&-match(isLong)
 }
 
 // findMatchWithin is findMatch for a word of which only byteCount bytes belong to the string.

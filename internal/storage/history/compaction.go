@@ -17,6 +17,9 @@ import (
 // nodeBytesPerKey estimates a stored tree's size beyond its keys.
 const nodeBytesPerKey = 48
 
+// Merged segments may also grow to 1/runBytesPerGarbageByte of the runs, so a long history pays for fewer copies of the tree.
+const runBytesPerGarbageByte = 4
+
 // findDueBase returns the checkpoint up to which a compaction is due, or nil.
 func (s *Store) findDueBase(current *view) *segmentFile {
 	limits, mergedNumber := &s.environment.policy, current.getMergedNumber()
@@ -50,7 +53,7 @@ func (s *Store) findDueBase(current *view) *segmentFile {
 		liveBytes *= 2
 	case base.End.ClockMs >= horizonMs:
 		// The nodes are the same for any amount of garbage, so fewer compactions cost less.
-		liveBytes *= limits.nodeGarbageRatio / 2
+		liveBytes = max(liveBytes*limits.nodeGarbageRatio, current.sumRunBytes()/runBytesPerGarbageByte) / 2
 	}
 	if !isGarbageDue(payloadBytes, liveBytes, isDiskLow, limits) {
 		return nil

@@ -98,6 +98,13 @@ func (v *view) findRunIndex(generation uint64) int {
 	return sort.Search(len(v.runs), func(index int) bool { return v.runs[index].End.Root.Generation > generation })
 }
 
+func (v *view) sumRunBytes() (byteCount uint64) {
+	for _, run := range v.runs {
+		byteCount += uint64(run.fileBytes)
+	}
+	return byteCount
+}
+
 // storedFile is a file of any kind.
 type storedFile struct {
 	*segment.File
