@@ -1,6 +1,7 @@
 package symbolcode
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
@@ -58,7 +59,7 @@ func BenchmarkValues(b *testing.B) {
 	})
 	b.Run("train", func(b *testing.B) {
 		for b.Loop() {
-			Train(inputs[:8])
+			Train(slices.Collect(slices.Chunk(slices.Concat(inputs[:8]...), 250)))
 		}
 	})
 }

@@ -26,7 +26,7 @@ func drawText(random *rand.Rand, length int) (text []byte) {
 func TestSpansRoundTripAndBothVersionsAgree(t *testing.T) {
 	random, encoder := rand.New(rand.NewPCG(1, 2)), new(Encoder)
 	for _, sampleBytes := range []int{0, 50, 8000} {
-		table, err := ParseTable(Train([][]byte{drawText(random, sampleBytes)}).AppendEncoded(nil))
+		table, err := ParseTable(Train(slices.Collect(slices.Chunk(drawText(random, sampleBytes), 50))).AppendEncoded(nil))
 		require.NoError(t, err)
 		encoder.Reset(table)
 		for range 500 {
@@ -62,7 +62,7 @@ func TestTableHalvesTheValuesOfTheWorkloads(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	encodedTable := Train([][]byte{drawText(rand.New(rand.NewPCG(1, 2)), 500)}).AppendEncoded(nil)
+	encodedTable := Train(slices.Collect(slices.Chunk(drawText(rand.New(rand.NewPCG(1, 2)), 500), 50))).AppendEncoded(nil)
 	for _, coded := range []string{"", "\xff", "\x00\x01\x02\x03\x04\x05\x06\x07\x08\xfe\xff\xff\x01\xff"} {
 		for _, length := range []uint16{0, 9, 200} {
 			f.Add(encodedTable, []byte(coded), length)

@@ -9,8 +9,8 @@ const (
 	trainingRounds = 8
 	// An escaped byte takes two, so a symbol of one byte is worth more than its length.
 	singleByteGainFactor = 8
-	// minUseCount keeps a string that is in only a few samples out of the table.
-	minUseCount = 3
+	// minSampleCount samples must contain a symbol of several bytes. A table outlasts its samples, and reveals none of them.
+	minSampleCount = 4
 )
 
 // Train returns a table for strings like samples. 32 KiB of them suffice, and take a few milliseconds.
@@ -26,19 +26,28 @@ func Train(samples [][]byte) *Table {
 	return table
 }
 
-func (e *Encoder) countUses(samples [][]byte, includesPairs bool) map[symbol]int {
-	counts := map[symbol]int{}
-	for _, rest := range samples {
+// useCount counts the occurrences of a symbol, and the samples with one.
+type useCount struct{ total, sampleCount, lastSampleNumber int32 }
+
+func (e *Encoder) countUses(samples [][]byte, includesPairs bool) map[symbol]useCount {
+	counts := map[symbol]useCount{}
+	for index, rest := range samples {
+		addUse := func(used symbol) {
+			count := counts[used]
+			if count.total++; int(count.lastSampleNumber) != index+1 {
+				count.sampleCount, count.lastSampleNumber = count.sampleCount+1, int32(index+1)
+			}
+			counts[used] = count
+		}
 		for previous := (symbol{}); len(rest) > 0; {
 			length := e.findMatchWithin(loadWord(rest), len(rest)).getInputBytes()
-			next, firstByte := symbol{loadWord(rest[:length]), uint8(length)}, symbol{uint64(rest[0]), 1}
-			counts[next]++
-			hasPair := includesPairs && previous.length > 0 && previous.length < maxSymbolBytes
-			if hasPair {
-				counts[joinSymbols(previous, next)]++
+			next := symbol{loadWord(rest[:length]), uint8(length)}
+			addUse(next)
+			if includesPairs && previous.length > 0 && previous.length < maxSymbolBytes {
+				addUse(joinSymbols(previous, next))
 			}
-			if length > 1 && includesPairs {
-				counts[firstByte]++
+			if includesPairs && length > 1 {
+				addUse(symbol{uint64(rest[0]), 1})
 			}
 			previous, rest = next, rest[length:]
 		}
@@ -51,7 +60,7 @@ func joinSymbols(first, second symbol) symbol {
 	return symbol{first.word | second.word<<(8*first.length), min(first.length+second.length, maxSymbolBytes)}
 }
 
-func selectSymbols(counts map[symbol]int) *Table {
+func selectSymbols(counts map[symbol]useCount) *Table {
 	type candidate struct {
 		symbol
 		gain int
@@ -59,9 +68,9 @@ func selectSymbols(counts map[symbol]int) *Table {
 	var candidates []candidate
 	for next, count := range counts {
 		if next.length == 1 {
-			candidates = append(candidates, candidate{next, count * singleByteGainFactor})
-		} else if count >= minUseCount {
-			candidates = append(candidates, candidate{next, count * int(next.length)})
+			candidates = append(candidates, candidate{next, int(count.total) * singleByteGainFactor})
+		} else if count.sampleCount >= minSampleCount {
+			candidates = append(candidates, candidate{next, int(count.total) * int(next.length)})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int {

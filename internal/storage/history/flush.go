@@ -126,7 +126,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 
 // writeSegment writes the records and sections of a sealed memtable, and enters them in description.
 func (m *memtable) writeSegment(writer *segment.Writer, description *metadata) error {
-	writer.WriteBuffer(uint64(makeLocator(m.Number, 0)), &m.records, m.listValues())
+	writer.WriteBuffer(uint64(makeLocator(m.Number, 0)), &m.records, m.listValueExtents)
 	offset := m.records.Len()
 	writeSection := func(data []byte) extent {
 		writer.WriteAt(uint64(makeLocator(m.Number, offset)), data)

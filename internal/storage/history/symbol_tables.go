@@ -1,7 +1,6 @@
 package history
 
 import (
-	"iter"
 	"slices"
 	"sync"
 
@@ -84,42 +83,53 @@ func (t *symbolTables) selectTable(previous trainedTable, valueBytes int, drawSa
 	return best
 }
 
-// listValues yields the offset in m.records and the length of each value, in ascending order.
-func (m *memtable) listValues() iter.Seq2[int, int] {
-	return func(yield func(offset, length int) bool) {
-		for ordinal := range m.sets {
-			entries := m.getChanges(ordinal).entries
-			for index := range entries {
-				value := &entries[index].after
-				if _, offset := splitLocator(value.locator); value.size > 0 && !yield(offset, int(value.size)) {
-					return
-				}
+// listValues yields the key and the reference of each value that is not empty, in the order of m.records.
+func (m *memtable) listValues(yield func(key []byte, value *valueRef) bool) {
+	for ordinal := range m.sets {
+		changes := m.getChanges(ordinal)
+		for index := range changes.entries {
+			if entry := &changes.entries[index]; entry.after.size > 0 && !yield(changes.getKey(entry), &entry.after) {
+				return
 			}
 		}
 	}
 }
 
+// listValueExtents is listValues with offsets and lengths.
+func (m *memtable) listValueExtents(yield func(offset, length int) bool) {
+	m.listValues(func(_ []byte, value *valueRef) bool {
+		_, offset := splitLocator(value.locator)
+		return yield(offset, int(value.size))
+	})
+}
+
+// drawSamples returns the starts of one value in stride, from the one at firstIndex on. It takes one per key, so a table
+// has only symbols that several keys share, and no part of a frequently written record outlasts its erasure.
+func (m *memtable) drawSamples(firstIndex, stride int) (samples [][]byte) {
+	isSampled, skipCount := map[string]bool{}, firstIndex
+	for key, value := range m.listValues {
+		if skipCount--; skipCount < 0 && !isSampled[string(key)] {
+			_, offset := splitLocator(value.locator)
+			sample := make([]byte, min(value.size, maxSampleBytes))
+			m.records.CopyAt(sample, offset)
+			samples, isSampled[string(key)], skipCount = append(samples, sample), true, stride-1
+		}
+	}
+	return samples
+}
+
 // selectSymbolTable returns the table for the flush of a memtable, or nil. Only the running flush may call it.
 func (s *Store) selectSymbolTable(table *memtable) *symbolcode.Table {
 	valueBytes, sampledBytes := 0, 0
-	for _, length := range table.listValues() {
+	for _, length := range table.listValueExtents {
 		valueBytes, sampledBytes = valueBytes+length, sampledBytes+min(length, maxSampleBytes)
 	}
 	if valueBytes < s.environment.policy.minCodedBytes {
 		return nil
 	}
-	s.symbolTable = s.environment.symbolTables.selectTable(s.symbolTable, valueBytes, func(byteCount int, phase float64) (samples [][]byte) {
-		stride, index, buffer := max(sampledBytes/byteCount, 1), 0, make([]byte, 0, byteCount+maxSampleBytes)
-		index = int(phase * float64(stride))
-		for offset, length := range table.listValues() {
-			if index--; index < 0 {
-				start := len(buffer)
-				buffer = slices.Grow(buffer, maxSampleBytes)[:start+min(length, maxSampleBytes)]
-				table.records.CopyAt(buffer[start:], offset)
-				samples, index = append(samples, buffer[start:]), stride-1
-			}
-		}
-		return samples
+	s.symbolTable = s.environment.symbolTables.selectTable(s.symbolTable, valueBytes, func(byteCount int, phase float64) [][]byte {
+		stride := max(sampledBytes/byteCount, 1)
+		return table.drawSamples(int(phase*float64(stride)), stride)
 	})
 	return s.symbolTable.table
 }

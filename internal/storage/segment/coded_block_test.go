@@ -22,7 +22,7 @@ func drawValue(random *rand.Rand, length int) (value []byte) {
 }
 
 func trainTable(seed uint64) *symbolcode.Table {
-	return symbolcode.Train([][]byte{drawValue(rand.New(rand.NewPCG(seed, 0)), 8000)})
+	return symbolcode.Train(slices.Collect(slices.Chunk(drawValue(rand.New(rand.NewPCG(seed, 0)), 8000), 250)))
 }
 
 func createWriter(t *testing.T, cache *FileCache, path string, table *symbolcode.Table) *Writer {
