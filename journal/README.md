@@ -78,6 +78,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Overload
 
 - [Admission](admission.md): one signal in place of seven.
+- [Rate limits of tokens](token-rates.md): why they are explicit, and how nodes share one.
 - [Load pacing](load-pacing.md): batching by commit latency.
 - [Backlog pacing](backlog-pacing.md): a node that returns under load.
 - [Catch-up admission](catch-up-admission.md): sharing a node between live and returning consumers.

@@ -16,8 +16,8 @@ import (
 func init() { addCommand(newTokenCommand) }
 
 func newTokenCommand(global *globalFlags) *cobra.Command {
-	return addSubcommands(&cobra.Command{Use: "token", Short: "Create, list and revoke access tokens"},
-		newTokenCreateCommand(global), newTokenListCommand(global), newTokenRevokeCommand(global))
+	return addSubcommands(&cobra.Command{Use: "token", Short: "Create, limit, list and revoke access tokens"},
+		newTokenCreateCommand(global), newTokenSetCommand(global), newTokenListCommand(global), newTokenRevokeCommand(global))
 }
 
 func newTokenCreateCommand(global *globalFlags) *cobra.Command {
@@ -80,10 +80,11 @@ func newTokenListCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			return printResponse(command, global, response, func(output io.Writer) {
-				fmt.Fprintln(output, "NAME\tRIGHTS\tPREFIXES\tCREATED\tCONSUMERS")
+				fmt.Fprintln(output, "NAME\tRIGHTS\tPREFIXES\tCREATED\tCONSUMERS\tWRITES/S\tBYTES/S")
 				for _, token := range response.Tokens {
-					fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\n", token.Name, formatList(token.Rights, ","), formatList(quoteAll(token.Prefixes), ","),
-						time.UnixMilli(token.CreatedUnixMs).UTC().Format(time.RFC3339), formatList(quoteAll(token.Consumers), ","))
+					fmt.Fprintf(output, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", token.Name, formatList(token.Rights, ","), formatList(quoteAll(token.Prefixes), ","),
+						time.UnixMilli(token.CreatedUnixMs).UTC().Format(time.RFC3339), formatList(quoteAll(token.Consumers), ","),
+						formatRateLimit(token.WriteRate), formatRateLimit(token.ByteRate))
 				}
 			})
 		},

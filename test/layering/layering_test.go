@@ -36,7 +36,7 @@ var nodeLayers = [][]string{
 	{"internal/storage/segment", "internal/replication/multiraft/recovery", "internal/replication/multiraft/membership", "internal/replication/multiraft/observer"},
 	{"internal/replication/multiraft/election"},
 	{"internal/replication/multiraft/timing"},
-	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/health"},
+	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/quota", "internal/node/health"},
 	{"internal/protocol/bulkencode", "internal/protocol/deadline", "internal/base/symbolcode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
 

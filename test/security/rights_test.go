@@ -189,6 +189,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_HoldConsumer_FullMethodName, &v1.HoldConsumerRequest{Name: "absent", LimitMs: 1e9}, administrators},
 		{v1.Admin_ReleaseConsumer_FullMethodName, &v1.ReleaseConsumerRequest{Name: "absent"}, administrators},
 		{v1.Admin_CreateToken_FullMethodName, &v1.CreateTokenRequest{Name: "created", Rights: []string{"read"}}, administrators},
+		{v1.Admin_SetToken_FullMethodName, &v1.SetTokenRequest{Name: "created", WriteRate: new(uint64(1))}, administrators},
 		{v1.Admin_ListTokens_FullMethodName, &v1.ListTokensRequest{}, administrators},
 		{v1.Admin_RevokeToken_FullMethodName, &v1.RevokeTokenRequest{Name: "created"}, administrators},
 		{v1.Admin_CheckRevocation_FullMethodName, &v1.CheckRevocationRequest{}, administrators},

@@ -2312,7 +2312,10 @@ type Token struct {
 	Prefixes      [][]byte `protobuf:"bytes,3,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	CreatedUnixMs int64    `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// The consumer and group names that it may use, besides its own name. A final "*" matches any text.
-	Consumers     []string `protobuf:"bytes,5,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	Consumers []string `protobuf:"bytes,5,rep,name=consumers,proto3" json:"consumers,omitempty"`
+	// The puts and deletes, and the bytes of their keys and values, that it may write to the cluster per second. 0 means no limit.
+	WriteRate     uint64 `protobuf:"varint,6,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
+	ByteRate      uint64 `protobuf:"varint,7,opt,name=byte_rate,json=byteRate,proto3" json:"byte_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2382,6 +2385,81 @@ func (x *Token) GetConsumers() []string {
 	return nil
 }
 
+func (x *Token) GetWriteRate() uint64 {
+	if x != nil {
+		return x.WriteRate
+	}
+	return 0
+}
+
+func (x *Token) GetByteRate() uint64 {
+	if x != nil {
+		return x.ByteRate
+	}
+	return 0
+}
+
+// An absent rate stays as it is.
+type SetTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WriteRate     *uint64                `protobuf:"varint,2,opt,name=write_rate,json=writeRate,proto3,oneof" json:"write_rate,omitempty"`
+	ByteRate      *uint64                `protobuf:"varint,3,opt,name=byte_rate,json=byteRate,proto3,oneof" json:"byte_rate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTokenRequest) Reset() {
+	*x = SetTokenRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTokenRequest) ProtoMessage() {}
+
+func (x *SetTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTokenRequest.ProtoReflect.Descriptor instead.
+func (*SetTokenRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SetTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetTokenRequest) GetWriteRate() uint64 {
+	if x != nil && x.WriteRate != nil {
+		return *x.WriteRate
+	}
+	return 0
+}
+
+func (x *SetTokenRequest) GetByteRate() uint64 {
+	if x != nil && x.ByteRate != nil {
+		return *x.ByteRate
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2394,7 +2472,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2484,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2497,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -2463,7 +2541,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2553,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2566,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2520,7 +2598,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2610,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2623,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type ListTokensResponse struct {
@@ -2557,7 +2635,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2647,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2660,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2601,7 +2679,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2691,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2704,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2653,7 +2731,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2743,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2756,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2719,7 +2797,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2809,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2822,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -2935,13 +3013,24 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	" \x01(\tR\x06memberB\v\n" +
 	"\t_instance\"S\n" +
 	"\x16RemoveConsumerResponse\x129\n" +
-	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"\x95\x01\n" +
+	"\tconsumers\x18\x01 \x03(\v2\x1b.rootdiff.v1.ConsumerStatusR\tconsumers\"\xd1\x01\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06rights\x18\x02 \x03(\tR\x06rights\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x03(\fR\bprefixes\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12\x1c\n" +
-	"\tconsumers\x18\x05 \x03(\tR\tconsumers\"z\n" +
+	"\tconsumers\x18\x05 \x03(\tR\tconsumers\x12\x1d\n" +
+	"\n" +
+	"write_rate\x18\x06 \x01(\x04R\twriteRate\x12\x1b\n" +
+	"\tbyte_rate\x18\a \x01(\x04R\bbyteRate\"\x88\x01\n" +
+	"\x0fSetTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
+	"\n" +
+	"write_rate\x18\x02 \x01(\x04H\x00R\twriteRate\x88\x01\x01\x12 \n" +
+	"\tbyte_rate\x18\x03 \x01(\x04H\x01R\bbyteRate\x88\x01\x01B\r\n" +
+	"\v_write_rateB\f\n" +
+	"\n" +
+	"_byte_rate\"z\n" +
 	"\x12CreateTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06rights\x18\x02 \x03(\tR\x06rights\x12\x1a\n" +
@@ -2974,7 +3063,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x1bRECOVERY_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_ACTION_RESTART\x10\x01\x12\x19\n" +
 	"\x15RECOVERY_ACTION_EMPTY\x10\x02\x12\x18\n" +
-	"\x14RECOVERY_ACTION_NONE\x10\x032\x99\r\n" +
+	"\x14RECOVERY_ACTION_NONE\x10\x032\xd7\r\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -2994,7 +3083,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\rAddExpiryRule\x12!.rootdiff.v1.AddExpiryRuleRequest\x1a\x17.rootdiff.v1.ExpiryRule\x12\\\n" +
 	"\x0fListExpiryRules\x12#.rootdiff.v1.ListExpiryRulesRequest\x1a$.rootdiff.v1.ListExpiryRulesResponse\x12_\n" +
 	"\x10RemoveExpiryRule\x12$.rootdiff.v1.RemoveExpiryRuleRequest\x1a%.rootdiff.v1.RemoveExpiryRuleResponse\x12P\n" +
-	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12M\n" +
+	"\vCreateToken\x12\x1f.rootdiff.v1.CreateTokenRequest\x1a .rootdiff.v1.CreateTokenResponse\x12<\n" +
+	"\bSetToken\x12\x1c.rootdiff.v1.SetTokenRequest\x1a\x12.rootdiff.v1.Token\x12M\n" +
 	"\n" +
 	"ListTokens\x12\x1e.rootdiff.v1.ListTokensRequest\x1a\x1f.rootdiff.v1.ListTokensResponse\x12P\n" +
 	"\vRevokeToken\x12\x1f.rootdiff.v1.RevokeTokenRequest\x1a .rootdiff.v1.RevokeTokenResponse\x12X\n" +
@@ -3013,7 +3103,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                   // 0: rootdiff.v1.NodeState
 	(RecoveryAction)(0),              // 1: rootdiff.v1.RecoveryAction
@@ -3051,20 +3141,21 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*RemoveConsumerRequest)(nil),    // 33: rootdiff.v1.RemoveConsumerRequest
 	(*RemoveConsumerResponse)(nil),   // 34: rootdiff.v1.RemoveConsumerResponse
 	(*Token)(nil),                    // 35: rootdiff.v1.Token
-	(*CreateTokenRequest)(nil),       // 36: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 37: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 38: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 39: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 40: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 41: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),   // 42: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),           // 43: rootdiff.v1.BlockingMember
-	(*AddExpiryRuleRequest)(nil),     // 44: rootdiff.v1.AddExpiryRuleRequest
-	(*ListExpiryRulesRequest)(nil),   // 45: rootdiff.v1.ListExpiryRulesRequest
-	(*RemoveExpiryRuleRequest)(nil),  // 46: rootdiff.v1.RemoveExpiryRuleRequest
-	(*ExpiryRule)(nil),               // 47: rootdiff.v1.ExpiryRule
-	(*ListExpiryRulesResponse)(nil),  // 48: rootdiff.v1.ListExpiryRulesResponse
-	(*RemoveExpiryRuleResponse)(nil), // 49: rootdiff.v1.RemoveExpiryRuleResponse
+	(*SetTokenRequest)(nil),          // 36: rootdiff.v1.SetTokenRequest
+	(*CreateTokenRequest)(nil),       // 37: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 38: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 39: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 40: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 41: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 42: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),   // 43: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),           // 44: rootdiff.v1.BlockingMember
+	(*AddExpiryRuleRequest)(nil),     // 45: rootdiff.v1.AddExpiryRuleRequest
+	(*ListExpiryRulesRequest)(nil),   // 46: rootdiff.v1.ListExpiryRulesRequest
+	(*RemoveExpiryRuleRequest)(nil),  // 47: rootdiff.v1.RemoveExpiryRuleRequest
+	(*ExpiryRule)(nil),               // 48: rootdiff.v1.ExpiryRule
+	(*ListExpiryRulesResponse)(nil),  // 49: rootdiff.v1.ListExpiryRulesResponse
+	(*RemoveExpiryRuleResponse)(nil), // 50: rootdiff.v1.RemoveExpiryRuleResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3077,7 +3168,7 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	5,  // 7: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	6,  // 8: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	5,  // 9: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	43, // 10: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	44, // 10: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
 	25, // 11: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
 	24, // 12: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
 	24, // 13: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
@@ -3099,36 +3190,38 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	27, // 29: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
 	29, // 30: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
 	31, // 31: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
-	44, // 32: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
-	45, // 33: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
-	46, // 34: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
-	36, // 35: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	38, // 36: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	40, // 37: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	42, // 38: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	4,  // 39: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	11, // 40: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	13, // 41: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	15, // 42: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	17, // 43: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	19, // 44: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	21, // 45: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	9,  // 46: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
-	2,  // 47: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	26, // 48: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	34, // 49: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	28, // 50: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	30, // 51: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	32, // 52: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
-	47, // 53: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
-	48, // 54: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
-	49, // 55: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
-	37, // 56: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	39, // 57: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	41, // 58: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	41, // 59: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	39, // [39:60] is the sub-list for method output_type
-	18, // [18:39] is the sub-list for method input_type
+	45, // 32: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
+	46, // 33: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
+	47, // 34: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
+	37, // 35: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	36, // 36: rootdiff.v1.Admin.SetToken:input_type -> rootdiff.v1.SetTokenRequest
+	39, // 37: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	41, // 38: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	43, // 39: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	4,  // 40: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	11, // 41: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	13, // 42: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	15, // 43: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	17, // 44: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	19, // 45: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	21, // 46: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	9,  // 47: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
+	2,  // 48: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	26, // 49: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	34, // 50: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	28, // 51: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	30, // 52: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	32, // 53: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	48, // 54: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
+	49, // 55: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
+	50, // 56: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
+	38, // 57: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	35, // 58: rootdiff.v1.Admin.SetToken:output_type -> rootdiff.v1.Token
+	40, // 59: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	42, // 60: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	42, // 61: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	40, // [40:62] is the sub-list for method output_type
+	18, // [18:40] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
 	18, // [18:18] is the sub-list for extension extendee
 	0,  // [0:18] is the sub-list for field type_name
@@ -3143,13 +3236,14 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	file_api_rootdiff_v1_groups_proto_init()
 	file_api_rootdiff_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
 	file_api_rootdiff_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,6 +37,7 @@ const (
 	Admin_ListExpiryRules_FullMethodName  = "/rootdiff.v1.Admin/ListExpiryRules"
 	Admin_RemoveExpiryRule_FullMethodName = "/rootdiff.v1.Admin/RemoveExpiryRule"
 	Admin_CreateToken_FullMethodName      = "/rootdiff.v1.Admin/CreateToken"
+	Admin_SetToken_FullMethodName         = "/rootdiff.v1.Admin/SetToken"
 	Admin_ListTokens_FullMethodName       = "/rootdiff.v1.Admin/ListTokens"
 	Admin_RevokeToken_FullMethodName      = "/rootdiff.v1.Admin/RevokeToken"
 	Admin_CheckRevocation_FullMethodName  = "/rootdiff.v1.Admin/CheckRevocation"
@@ -81,6 +82,8 @@ type AdminClient interface {
 	ListExpiryRules(ctx context.Context, in *ListExpiryRulesRequest, opts ...grpc.CallOption) (*ListExpiryRulesResponse, error)
 	RemoveExpiryRule(ctx context.Context, in *RemoveExpiryRuleRequest, opts ...grpc.CallOption) (*RemoveExpiryRuleResponse, error)
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*CreateTokenResponse, error)
+	// SetToken changes a token's limits, also for its running requests.
+	SetToken(ctx context.Context, in *SetTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
@@ -276,6 +279,16 @@ func (c *adminClient) CreateToken(ctx context.Context, in *CreateTokenRequest, o
 	return out, nil
 }
 
+func (c *adminClient) SetToken(ctx context.Context, in *SetTokenRequest, opts ...grpc.CallOption) (*Token, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Token)
+	err := c.cc.Invoke(ctx, Admin_SetToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListTokensResponse)
@@ -345,6 +358,8 @@ type AdminServer interface {
 	ListExpiryRules(context.Context, *ListExpiryRulesRequest) (*ListExpiryRulesResponse, error)
 	RemoveExpiryRule(context.Context, *RemoveExpiryRuleRequest) (*RemoveExpiryRuleResponse, error)
 	CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error)
+	// SetToken changes a token's limits, also for its running requests.
+	SetToken(context.Context, *SetTokenRequest) (*Token, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
@@ -413,6 +428,9 @@ func (UnimplementedAdminServer) RemoveExpiryRule(context.Context, *RemoveExpiryR
 }
 func (UnimplementedAdminServer) CreateToken(context.Context, *CreateTokenRequest) (*CreateTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
+}
+func (UnimplementedAdminServer) SetToken(context.Context, *SetTokenRequest) (*Token, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetToken not implemented")
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -768,6 +786,24 @@ func _Admin_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetToken(ctx, req.(*SetTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListTokensRequest)
 	if err := dec(in); err != nil {
@@ -900,6 +936,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateToken",
 			Handler:    _Admin_CreateToken_Handler,
+		},
+		{
+			MethodName: "SetToken",
+			Handler:    _Admin_SetToken_Handler,
 		},
 		{
 			MethodName: "ListTokens",

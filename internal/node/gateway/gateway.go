@@ -17,6 +17,8 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 // Config configures a Gateway.
@@ -24,6 +26,8 @@ type Config struct {
 	Client *client.Client
 	// GetTopology returns the node's own topology, without a request.
 	GetTopology func() *rootdiffv1.Topology
+	// GetRateBucket returns the limit of a token, or nil. It is called only for a token.
+	GetRateBucket func(auth.Principal) *quota.Bucket
 	// Budget and Scheduler are required, and Admission may be nil.
 	Budget    *admission.Budget
 	Scheduler *admission.Scheduler
@@ -38,8 +42,9 @@ type Gateway struct {
 	scheduler *admission.Scheduler
 	admission *admission.Controller
 	logger    *slog.Logger
-	// getTopology is Config.GetTopology.
-	getTopology func() *rootdiffv1.Topology
+	// These are as in Config.
+	getRateBucket func(auth.Principal) *quota.Bucket
+	getTopology   func() *rootdiffv1.Topology
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// memberCount is the number of streams that are in a group. They end with memberLifetime.
@@ -56,7 +61,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
-		getTopology: config.GetTopology}
+		getTopology: config.GetTopology, getRateBucket: config.GetRateBucket}
 	g.memberLifetime, g.endMembers = context.WithCancelCause(context.Background())
 	return g
 }

@@ -8,6 +8,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
@@ -29,7 +30,8 @@ func checkPendingBytes(pendingBytes, limitBytes int64) error {
 
 // writeOperations requires that the caller has reserved the memory of operations.
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
-	if err := auth.GetPrincipal(ctx).CheckOperations(operations); err != nil {
+	principal := auth.GetPrincipal(ctx)
+	if err := principal.CheckOperations(operations); err != nil {
 		return client.WriteResult{}, err
 	}
 	var byteCount int64
@@ -44,6 +46,12 @@ func (g *Gateway) writeOperations(ctx context.Context, operations []client.Opera
 	defer g.pendingDecodedBytes.Add(-decodedBytes)
 	if err := checkPendingBytes(g.pendingDecodedBytes.Add(decodedBytes), g.budget.GetLimitBytes()/4*3); err != nil {
 		return client.WriteResult{}, err
+	}
+	if principal.IsToken {
+		writeCount, byteCount := quota.MeasureOperations(operations)
+		if err := g.getRateBucket(principal).Admit(time.Now(), writeCount, byteCount); err != nil {
+			return client.WriteResult{}, err
+		}
 	}
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {

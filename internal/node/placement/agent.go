@@ -14,6 +14,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
+	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -65,6 +66,7 @@ type Agent struct {
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
+	rateLimiter   *quota.Limiter
 	confirmation  stateConfirmation
 	fence         fenceState
 
@@ -86,7 +88,7 @@ func NewAgent(config Config) (*Agent, error) {
 	config.DialOptions = append(slices.Clip(config.DialOptions), grpc.WithChainUnaryInterceptor(ReportUnknownOutcome))
 	a := &Agent{
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), startedAt: time.Now(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
-		addressHints: map[uint32]*peerpb.AddressHint{}, membershipDamaged: make(chan struct{}, 1),
+		addressHints: map[uint32]*peerpb.AddressHint{}, membershipDamaged: make(chan struct{}, 1), rateLimiter: quota.NewLimiter(),
 	}
 	if err := a.directory.create(); err != nil {
 		return nil, err
@@ -142,6 +144,7 @@ func (a *Agent) Start(host *multiraft.Host) error {
 	a.startWorker(a.runApplyLoop)
 	a.startWorker(a.runSyncLoop)
 	a.startWorker(a.runGossipLoop)
+	a.startWorker(a.runRateReports)
 	return nil
 }
 
@@ -216,6 +219,7 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 	if state.Config.GetRetentionMs() > old.state.GetConfig().GetRetentionMs() || state.Holds.GetExpiredBeforeUnixMs() != old.state.GetHolds().GetExpiredBeforeUnixMs() {
 		next.retentionRaisedAt = time.Now()
 	}
+	a.setRateLimits(next)
 	a.view.Store(next)
 	close(old.superseded)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
+	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -62,8 +63,9 @@ type leader struct {
 	peakMeanWriteRate float64
 	plannedAt         time.Time
 
-	groups    *group.Service
-	consumers *registry.Leader
+	groups        *group.Service
+	consumers     *registry.Leader
+	rateAllocator quota.Allocator
 
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.

@@ -25,6 +25,7 @@ var mutatingMethods = []string{
 	rootdiffv1.Admin_HoldConsumer_FullMethodName,
 	rootdiffv1.Admin_ReleaseConsumer_FullMethodName,
 	rootdiffv1.Admin_CreateToken_FullMethodName,
+	rootdiffv1.Admin_SetToken_FullMethodName,
 	rootdiffv1.Admin_RevokeToken_FullMethodName,
 	rootdiffv1.Admin_ConfirmDisk_FullMethodName,
 	rootdiffv1.Admin_Recover_FullMethodName,

@@ -191,6 +191,9 @@ func (e *exchangeHandler) submitWrite(request *wire.ShardWrite, write *shard.Wri
 	if err == nil && (replica == nil || !replica.HasQueuedWrites()) {
 		replica, err = e.node.getServingReplica(request.Shard)
 	}
+	if err == nil && e.principal.IsToken {
+		err = e.admitTokenRate(request, now)
+	}
 	if err == nil {
 		write.ID, write.Command = request.ID, request.Command
 		replica.Propose(write, now)

@@ -26,6 +26,8 @@ type operationCall struct {
 	message    *rootdiffv1.OperationRequest
 	principal  auth.Principal
 	shardCount uint32
+	// recordBytes is the size of the keys and values of Records.
+	recordBytes int
 }
 
 // serveCall returns every failure inside the response, which can name the leader and say whether the request may still apply.
@@ -50,7 +52,7 @@ func (s *operationsService) serveCall(ctx context.Context, message *rootdiffv1.O
 	}
 	var response *rootdiffv1.OperationResponse
 	if err == nil {
-		response, err = execute(replica, &call.OperationRequest)
+		response, err = s.executeWithinRate(call, func() (*rootdiffv1.OperationResponse, error) { return execute(replica, &call.OperationRequest) })
 	}
 	if err != nil {
 		response = &rootdiffv1.OperationResponse{Error: apierror.ToProto(err)}
@@ -121,10 +123,10 @@ func (c *operationCall) parseRecords() error {
 		return apierror.New(apierror.InvalidArgument, "operation %s is an undo, which cannot write records", c.ID)
 	}
 	c.Records = c.message.Records
-	reader, byteCount := wire.NewChangeReader(c.Records), 0
+	reader := wire.NewChangeReader(c.Records)
 	for change := (wire.Change{}); reader.Next(&change); {
 		c.RecordCount++
-		byteCount += len(change.Key) + len(change.Value)
+		c.recordBytes += len(change.Key) + len(change.Value)
 		err := cmp.Or(wire.ValidateRecord(change.Key, change.Value), wire.CheckSize("record count of a step", c.RecordCount, wire.MaxStepKeys),
 			c.principal.CheckKey(auth.Write, change.Key))
 		if err != nil {
@@ -138,7 +140,7 @@ func (c *operationCall) parseRecords() error {
 		}
 	}
 	if c.RecordCount > 1 {
-		return cmp.Or(reader.Err(), wire.CheckSize("size of a step's records in bytes", byteCount, wire.MaxStepBytes))
+		return cmp.Or(reader.Err(), wire.CheckSize("size of a step's records in bytes", c.recordBytes, wire.MaxStepBytes))
 	}
 	return reader.Err()
 }

@@ -481,6 +481,119 @@ func (x *TokenRecord) GetSecretHash() []byte {
 	return nil
 }
 
+type TokenRates struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Rates         []*TokenRate           `protobuf:"bytes,2,rep,name=rates,proto3" json:"rates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRates) Reset() {
+	*x = TokenRates{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRates) ProtoMessage() {}
+
+func (x *TokenRates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRates.ProtoReflect.Descriptor instead.
+func (*TokenRates) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TokenRates) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *TokenRates) GetRates() []*TokenRate {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
+// TokenRate holds fractions of a token's limits.
+type TokenRate struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Writes        float64                `protobuf:"fixed64,2,opt,name=writes,proto3" json:"writes,omitempty"`
+	Bytes         float64                `protobuf:"fixed64,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenRate) Reset() {
+	*x = TokenRate{}
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenRate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenRate) ProtoMessage() {}
+
+func (x *TokenRate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenRate.ProtoReflect.Descriptor instead.
+func (*TokenRate) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TokenRate) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TokenRate) GetWrites() float64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *TokenRate) GetBytes() float64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type HoldSet struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -494,7 +607,7 @@ type HoldSet struct {
 
 func (x *HoldSet) Reset() {
 	*x = HoldSet{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +619,7 @@ func (x *HoldSet) String() string {
 func (*HoldSet) ProtoMessage() {}
 
 func (x *HoldSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +632,7 @@ func (x *HoldSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldSet.ProtoReflect.Descriptor instead.
 func (*HoldSet) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HoldSet) GetVersion() uint64 {
@@ -564,7 +677,7 @@ type HoldRecord struct {
 
 func (x *HoldRecord) Reset() {
 	*x = HoldRecord{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +689,7 @@ func (x *HoldRecord) String() string {
 func (*HoldRecord) ProtoMessage() {}
 
 func (x *HoldRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +702,7 @@ func (x *HoldRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRecord.ProtoReflect.Descriptor instead.
 func (*HoldRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *HoldRecord) GetName() string {
@@ -652,7 +765,7 @@ type HeldRange struct {
 
 func (x *HeldRange) Reset() {
 	*x = HeldRange{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +777,7 @@ func (x *HeldRange) String() string {
 func (*HeldRange) ProtoMessage() {}
 
 func (x *HeldRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +790,7 @@ func (x *HeldRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRange.ProtoReflect.Descriptor instead.
 func (*HeldRange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HeldRange) GetShard() uint32 {
@@ -720,7 +833,7 @@ type ConsumerRecord struct {
 
 func (x *ConsumerRecord) Reset() {
 	*x = ConsumerRecord{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +845,7 @@ func (x *ConsumerRecord) String() string {
 func (*ConsumerRecord) ProtoMessage() {}
 
 func (x *ConsumerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +858,7 @@ func (x *ConsumerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerRecord.ProtoReflect.Descriptor instead.
 func (*ConsumerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ConsumerRecord) GetReport() *v1.ConsumerReport {
@@ -823,7 +936,7 @@ type GroupProgress struct {
 
 func (x *GroupProgress) Reset() {
 	*x = GroupProgress{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +948,7 @@ func (x *GroupProgress) String() string {
 func (*GroupProgress) ProtoMessage() {}
 
 func (x *GroupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +961,7 @@ func (x *GroupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupProgress.ProtoReflect.Descriptor instead.
 func (*GroupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupProgress) GetCursor() string {
@@ -942,7 +1055,7 @@ type GroupUpdate struct {
 
 func (x *GroupUpdate) Reset() {
 	*x = GroupUpdate{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1067,7 @@ func (x *GroupUpdate) String() string {
 func (*GroupUpdate) ProtoMessage() {}
 
 func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1080,7 @@ func (x *GroupUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupUpdate.ProtoReflect.Descriptor instead.
 func (*GroupUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupUpdate) GetName() string {
@@ -1018,7 +1131,7 @@ type FormerLease struct {
 
 func (x *FormerLease) Reset() {
 	*x = FormerLease{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1143,7 @@ func (x *FormerLease) String() string {
 func (*FormerLease) ProtoMessage() {}
 
 func (x *FormerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1156,7 @@ func (x *FormerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerLease.ProtoReflect.Descriptor instead.
 func (*FormerLease) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FormerLease) GetId() uint64 {
@@ -1112,7 +1225,7 @@ type GroupHeartbeats struct {
 
 func (x *GroupHeartbeats) Reset() {
 	*x = GroupHeartbeats{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1237,7 @@ func (x *GroupHeartbeats) String() string {
 func (*GroupHeartbeats) ProtoMessage() {}
 
 func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1250,7 @@ func (x *GroupHeartbeats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHeartbeats.ProtoReflect.Descriptor instead.
 func (*GroupHeartbeats) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GroupHeartbeats) GetClusterId() []byte {
@@ -1164,7 +1277,7 @@ type GroupAssignments struct {
 
 func (x *GroupAssignments) Reset() {
 	*x = GroupAssignments{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1289,7 @@ func (x *GroupAssignments) String() string {
 func (*GroupAssignments) ProtoMessage() {}
 
 func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1302,7 @@ func (x *GroupAssignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignments.ProtoReflect.Descriptor instead.
 func (*GroupAssignments) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupAssignments) GetResults() []*GroupResult {
@@ -1209,7 +1322,7 @@ type GroupResult struct {
 
 func (x *GroupResult) Reset() {
 	*x = GroupResult{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1334,7 @@ func (x *GroupResult) String() string {
 func (*GroupResult) ProtoMessage() {}
 
 func (x *GroupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1347,7 @@ func (x *GroupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupResult.ProtoReflect.Descriptor instead.
 func (*GroupResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupResult) GetAssignment() *v1.GroupAssignment {
@@ -1276,7 +1389,7 @@ type MetadataEntry struct {
 
 func (x *MetadataEntry) Reset() {
 	*x = MetadataEntry{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1401,7 @@ func (x *MetadataEntry) String() string {
 func (*MetadataEntry) ProtoMessage() {}
 
 func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1414,7 @@ func (x *MetadataEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataEntry.ProtoReflect.Descriptor instead.
 func (*MetadataEntry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MetadataEntry) GetFormatVersion() uint32 {
@@ -1394,7 +1507,7 @@ type MetadataSnapshot struct {
 
 func (x *MetadataSnapshot) Reset() {
 	*x = MetadataSnapshot{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1406,7 +1519,7 @@ func (x *MetadataSnapshot) String() string {
 func (*MetadataSnapshot) ProtoMessage() {}
 
 func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1419,7 +1532,7 @@ func (x *MetadataSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetadataSnapshot.ProtoReflect.Descriptor instead.
 func (*MetadataSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MetadataSnapshot) GetAppliedIndex() uint64 {
@@ -1470,7 +1583,7 @@ type MembershipFile struct {
 
 func (x *MembershipFile) Reset() {
 	*x = MembershipFile{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1595,7 @@ func (x *MembershipFile) String() string {
 func (*MembershipFile) ProtoMessage() {}
 
 func (x *MembershipFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1608,7 @@ func (x *MembershipFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipFile.ProtoReflect.Descriptor instead.
 func (*MembershipFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MembershipFile) GetNodeId() uint32 {
@@ -1536,7 +1649,7 @@ type InspectNodeRequest struct {
 
 func (x *InspectNodeRequest) Reset() {
 	*x = InspectNodeRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1661,7 @@ func (x *InspectNodeRequest) String() string {
 func (*InspectNodeRequest) ProtoMessage() {}
 
 func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1674,7 @@ func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectNodeRequest.ProtoReflect.Descriptor instead.
 func (*InspectNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *InspectNodeRequest) GetTarget() *NodeTarget {
@@ -1596,7 +1709,7 @@ type NodeInspection struct {
 
 func (x *NodeInspection) Reset() {
 	*x = NodeInspection{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1721,7 @@ func (x *NodeInspection) String() string {
 func (*NodeInspection) ProtoMessage() {}
 
 func (x *NodeInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1734,7 @@ func (x *NodeInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeInspection.ProtoReflect.Descriptor instead.
 func (*NodeInspection) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeInspection) GetDiskId() uint64 {
@@ -1687,7 +1800,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1812,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1825,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoveryOrder) GetTarget() *NodeTarget {
@@ -1757,7 +1870,7 @@ type NodeTarget struct {
 
 func (x *NodeTarget) Reset() {
 	*x = NodeTarget{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1882,7 @@ func (x *NodeTarget) String() string {
 func (*NodeTarget) ProtoMessage() {}
 
 func (x *NodeTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1895,7 @@ func (x *NodeTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTarget.ProtoReflect.Descriptor instead.
 func (*NodeTarget) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeTarget) GetClusterId() []byte {
@@ -1825,7 +1938,7 @@ type IdentifyRequest struct {
 
 func (x *IdentifyRequest) Reset() {
 	*x = IdentifyRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1950,7 @@ func (x *IdentifyRequest) String() string {
 func (*IdentifyRequest) ProtoMessage() {}
 
 func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1963,7 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IdentifyRequest) GetNodeId() uint32 {
@@ -1889,7 +2002,7 @@ type IdentifyResponse struct {
 
 func (x *IdentifyResponse) Reset() {
 	*x = IdentifyResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2014,7 @@ func (x *IdentifyResponse) String() string {
 func (*IdentifyResponse) ProtoMessage() {}
 
 func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2027,7 @@ func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IdentifyResponse) GetClusterId() []byte {
@@ -1984,7 +2097,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1996,7 +2109,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2009,7 +2122,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -2044,7 +2157,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2169,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2182,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JoinResponse) GetNodeId() uint32 {
@@ -2109,7 +2222,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2234,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2247,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SyncRequest) GetClusterId() []byte {
@@ -2204,7 +2317,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2329,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2342,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SyncResponse) GetDelta() *ClusterState {
@@ -2282,7 +2395,7 @@ type ForwardHeartbeatsRequest struct {
 
 func (x *ForwardHeartbeatsRequest) Reset() {
 	*x = ForwardHeartbeatsRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2407,7 @@ func (x *ForwardHeartbeatsRequest) String() string {
 func (*ForwardHeartbeatsRequest) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2420,7 @@ func (x *ForwardHeartbeatsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ForwardHeartbeatsRequest) GetClusterId() []byte {
@@ -2358,7 +2471,7 @@ type ForwardHeartbeatsResponse struct {
 
 func (x *ForwardHeartbeatsResponse) Reset() {
 	*x = ForwardHeartbeatsResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2483,7 @@ func (x *ForwardHeartbeatsResponse) String() string {
 func (*ForwardHeartbeatsResponse) ProtoMessage() {}
 
 func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[29]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2496,7 @@ func (x *ForwardHeartbeatsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardHeartbeatsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardHeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ForwardHeartbeatsResponse) GetDelta() *ClusterState {
@@ -2419,7 +2532,7 @@ type FetchStateRequest struct {
 
 func (x *FetchStateRequest) Reset() {
 	*x = FetchStateRequest{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2544,7 @@ func (x *FetchStateRequest) String() string {
 func (*FetchStateRequest) ProtoMessage() {}
 
 func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[30]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2557,7 @@ func (x *FetchStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateRequest.ProtoReflect.Descriptor instead.
 func (*FetchStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FetchStateRequest) GetClusterId() []byte {
@@ -2480,7 +2593,7 @@ type FetchStateResponse struct {
 
 func (x *FetchStateResponse) Reset() {
 	*x = FetchStateResponse{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2605,7 @@ func (x *FetchStateResponse) String() string {
 func (*FetchStateResponse) ProtoMessage() {}
 
 func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[31]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2618,7 @@ func (x *FetchStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchStateResponse.ProtoReflect.Descriptor instead.
 func (*FetchStateResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FetchStateResponse) GetDelta() *ClusterState {
@@ -2535,7 +2648,7 @@ type AddressHint struct {
 
 func (x *AddressHint) Reset() {
 	*x = AddressHint{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2547,7 +2660,7 @@ func (x *AddressHint) String() string {
 func (*AddressHint) ProtoMessage() {}
 
 func (x *AddressHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[32]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2560,7 +2673,7 @@ func (x *AddressHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddressHint.ProtoReflect.Descriptor instead.
 func (*AddressHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddressHint) GetNodeId() uint32 {
@@ -2616,7 +2729,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2741,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[33]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2754,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{33}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NodeReport) GetStateVersion() uint64 {
@@ -2787,7 +2900,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2912,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[34]
+	mi := &file_internal_protocol_peerpb_placement_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2925,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{34}
+	return file_internal_protocol_peerpb_placement_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaReport) GetGroup() uint32 {
@@ -3002,7 +3115,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"\x90\x01\n" +
+	"secretHash\"X\n" +
+	"\n" +
+	"TokenRates\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x121\n" +
+	"\x05rates\x18\x02 \x03(\v2\x1b.rootdiff.peer.v2.TokenRateR\x05rates\"M\n" +
+	"\tTokenRate\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x01R\x05bytes\"\x90\x01\n" +
 	"\aHoldSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x126\n" +
 	"\arecords\x18\x02 \x03(\v2\x1c.rootdiff.peer.v2.HoldRecordR\arecords\x123\n" +
@@ -3249,7 +3370,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ecommit_problem\x18\x13 \x01(\tR\rcommitProblem\x12&\n" +
 	"\x0fpeak_write_rate\x18\x14 \x01(\x02R\rpeakWriteRate\x12!\n" +
 	"\fslot_version\x18\x1e \x01(\x04R\vslotVersion\x12'\n" +
-	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xd7\b\n" +
+	"\x0fslot_generation\x18\x1f \x01(\x04R\x0eslotGeneration2\xa4\t\n" +
 	"\tPlacement\x12Q\n" +
 	"\bIdentify\x12!.rootdiff.peer.v2.IdentifyRequest\x1a\".rootdiff.peer.v2.IdentifyResponse\x12E\n" +
 	"\x04Join\x12\x1d.rootdiff.peer.v2.JoinRequest\x1a\x1e.rootdiff.peer.v2.JoinResponse\x12E\n" +
@@ -3258,7 +3379,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"FetchState\x12#.rootdiff.peer.v2.FetchStateRequest\x1a$.rootdiff.peer.v2.FetchStateResponse\x12l\n" +
 	"\x11ForwardHeartbeats\x12*.rootdiff.peer.v2.ForwardHeartbeatsRequest\x1a+.rootdiff.peer.v2.ForwardHeartbeatsResponse\x12Y\n" +
 	"\x10CoordinateGroups\x12!.rootdiff.peer.v2.GroupHeartbeats\x1a\".rootdiff.peer.v2.GroupAssignments\x12L\n" +
-	"\vUpdateSlots\x12\x1d.rootdiff.peer.v2.SlotRequest\x1a\x1e.rootdiff.peer.v2.SlotResponse\x12G\n" +
+	"\vUpdateSlots\x12\x1d.rootdiff.peer.v2.SlotRequest\x1a\x1e.rootdiff.peer.v2.SlotResponse\x12K\n" +
+	"\rAllocateRates\x12\x1c.rootdiff.peer.v2.TokenRates\x1a\x1c.rootdiff.peer.v2.TokenRates\x12G\n" +
 	"\tGetReport\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a\x1c.rootdiff.peer.v2.NodeReport\x12M\n" +
 	"\vConfirmDisk\x12\x1c.rootdiff.peer.v2.NodeTarget\x1a .rootdiff.v1.ConfirmDiskResponse\x12Q\n" +
 	"\rExchangeFence\x12\x1f.rootdiff.peer.v2.FenceExchange\x1a\x1f.rootdiff.peer.v2.FenceExchange\x12U\n" +
@@ -3278,164 +3400,169 @@ func file_internal_protocol_peerpb_placement_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_placement_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_protocol_peerpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_protocol_peerpb_placement_proto_goTypes = []any{
 	(*ClusterState)(nil),              // 0: rootdiff.peer.v2.ClusterState
 	(*NodeRecord)(nil),                // 1: rootdiff.peer.v2.NodeRecord
 	(*PlacementRecord)(nil),           // 2: rootdiff.peer.v2.PlacementRecord
 	(*TokenSet)(nil),                  // 3: rootdiff.peer.v2.TokenSet
 	(*TokenRecord)(nil),               // 4: rootdiff.peer.v2.TokenRecord
-	(*HoldSet)(nil),                   // 5: rootdiff.peer.v2.HoldSet
-	(*HoldRecord)(nil),                // 6: rootdiff.peer.v2.HoldRecord
-	(*HeldRange)(nil),                 // 7: rootdiff.peer.v2.HeldRange
-	(*ConsumerRecord)(nil),            // 8: rootdiff.peer.v2.ConsumerRecord
-	(*GroupProgress)(nil),             // 9: rootdiff.peer.v2.GroupProgress
-	(*GroupUpdate)(nil),               // 10: rootdiff.peer.v2.GroupUpdate
-	(*FormerLease)(nil),               // 11: rootdiff.peer.v2.FormerLease
-	(*GroupHeartbeats)(nil),           // 12: rootdiff.peer.v2.GroupHeartbeats
-	(*GroupAssignments)(nil),          // 13: rootdiff.peer.v2.GroupAssignments
-	(*GroupResult)(nil),               // 14: rootdiff.peer.v2.GroupResult
-	(*MetadataEntry)(nil),             // 15: rootdiff.peer.v2.MetadataEntry
-	(*MetadataSnapshot)(nil),          // 16: rootdiff.peer.v2.MetadataSnapshot
-	(*MembershipFile)(nil),            // 17: rootdiff.peer.v2.MembershipFile
-	(*InspectNodeRequest)(nil),        // 18: rootdiff.peer.v2.InspectNodeRequest
-	(*NodeInspection)(nil),            // 19: rootdiff.peer.v2.NodeInspection
-	(*RecoveryOrder)(nil),             // 20: rootdiff.peer.v2.RecoveryOrder
-	(*NodeTarget)(nil),                // 21: rootdiff.peer.v2.NodeTarget
-	(*IdentifyRequest)(nil),           // 22: rootdiff.peer.v2.IdentifyRequest
-	(*IdentifyResponse)(nil),          // 23: rootdiff.peer.v2.IdentifyResponse
-	(*JoinRequest)(nil),               // 24: rootdiff.peer.v2.JoinRequest
-	(*JoinResponse)(nil),              // 25: rootdiff.peer.v2.JoinResponse
-	(*SyncRequest)(nil),               // 26: rootdiff.peer.v2.SyncRequest
-	(*SyncResponse)(nil),              // 27: rootdiff.peer.v2.SyncResponse
-	(*ForwardHeartbeatsRequest)(nil),  // 28: rootdiff.peer.v2.ForwardHeartbeatsRequest
-	(*ForwardHeartbeatsResponse)(nil), // 29: rootdiff.peer.v2.ForwardHeartbeatsResponse
-	(*FetchStateRequest)(nil),         // 30: rootdiff.peer.v2.FetchStateRequest
-	(*FetchStateResponse)(nil),        // 31: rootdiff.peer.v2.FetchStateResponse
-	(*AddressHint)(nil),               // 32: rootdiff.peer.v2.AddressHint
-	(*NodeReport)(nil),                // 33: rootdiff.peer.v2.NodeReport
-	(*ReplicaReport)(nil),             // 34: rootdiff.peer.v2.ReplicaReport
-	nil,                               // 35: rootdiff.peer.v2.GroupUpdate.ProgressEntry
-	nil,                               // 36: rootdiff.peer.v2.NodeReport.HeldBytesEntry
-	(*v1.ClusterConfig)(nil),          // 37: rootdiff.v1.ClusterConfig
-	(*v1.ExpiryRule)(nil),             // 38: rootdiff.v1.ExpiryRule
-	(*v1.Node)(nil),                   // 39: rootdiff.v1.Node
-	(v1.NodeState)(0),                 // 40: rootdiff.v1.NodeState
-	(*v1.ShardPlacement)(nil),         // 41: rootdiff.v1.ShardPlacement
-	(*GenerationGap)(nil),             // 42: rootdiff.peer.v2.GenerationGap
-	(*v1.Token)(nil),                  // 43: rootdiff.v1.Token
-	(*OpenSlot)(nil),                  // 44: rootdiff.peer.v2.OpenSlot
-	(*v1.ConsumerReport)(nil),         // 45: rootdiff.v1.ConsumerReport
-	(*v1.GroupHeartbeat)(nil),         // 46: rootdiff.v1.GroupHeartbeat
-	(*v1.GroupAssignment)(nil),        // 47: rootdiff.v1.GroupAssignment
-	(*v1.Error)(nil),                  // 48: rootdiff.v1.Error
-	(*GroupChange)(nil),               // 49: rootdiff.peer.v2.GroupChange
-	(*SlotRecord)(nil),                // 50: rootdiff.peer.v2.SlotRecord
-	(*SlotRecordKey)(nil),             // 51: rootdiff.peer.v2.SlotRecordKey
-	(*GroupRecord)(nil),               // 52: rootdiff.peer.v2.GroupRecord
-	(*RecoveryFence)(nil),             // 53: rootdiff.peer.v2.RecoveryFence
-	(*ReplicaInspection)(nil),         // 54: rootdiff.peer.v2.ReplicaInspection
-	(*ForcedGroup)(nil),               // 55: rootdiff.peer.v2.ForcedGroup
-	(*v1.ExpiryStatus)(nil),           // 56: rootdiff.v1.ExpiryStatus
-	(*SlotRequest)(nil),               // 57: rootdiff.peer.v2.SlotRequest
-	(*FenceExchange)(nil),             // 58: rootdiff.peer.v2.FenceExchange
-	(*SlotResponse)(nil),              // 59: rootdiff.peer.v2.SlotResponse
-	(*v1.ConfirmDiskResponse)(nil),    // 60: rootdiff.v1.ConfirmDiskResponse
-	(*RecoveryAcknowledgement)(nil),   // 61: rootdiff.peer.v2.RecoveryAcknowledgement
+	(*TokenRates)(nil),                // 5: rootdiff.peer.v2.TokenRates
+	(*TokenRate)(nil),                 // 6: rootdiff.peer.v2.TokenRate
+	(*HoldSet)(nil),                   // 7: rootdiff.peer.v2.HoldSet
+	(*HoldRecord)(nil),                // 8: rootdiff.peer.v2.HoldRecord
+	(*HeldRange)(nil),                 // 9: rootdiff.peer.v2.HeldRange
+	(*ConsumerRecord)(nil),            // 10: rootdiff.peer.v2.ConsumerRecord
+	(*GroupProgress)(nil),             // 11: rootdiff.peer.v2.GroupProgress
+	(*GroupUpdate)(nil),               // 12: rootdiff.peer.v2.GroupUpdate
+	(*FormerLease)(nil),               // 13: rootdiff.peer.v2.FormerLease
+	(*GroupHeartbeats)(nil),           // 14: rootdiff.peer.v2.GroupHeartbeats
+	(*GroupAssignments)(nil),          // 15: rootdiff.peer.v2.GroupAssignments
+	(*GroupResult)(nil),               // 16: rootdiff.peer.v2.GroupResult
+	(*MetadataEntry)(nil),             // 17: rootdiff.peer.v2.MetadataEntry
+	(*MetadataSnapshot)(nil),          // 18: rootdiff.peer.v2.MetadataSnapshot
+	(*MembershipFile)(nil),            // 19: rootdiff.peer.v2.MembershipFile
+	(*InspectNodeRequest)(nil),        // 20: rootdiff.peer.v2.InspectNodeRequest
+	(*NodeInspection)(nil),            // 21: rootdiff.peer.v2.NodeInspection
+	(*RecoveryOrder)(nil),             // 22: rootdiff.peer.v2.RecoveryOrder
+	(*NodeTarget)(nil),                // 23: rootdiff.peer.v2.NodeTarget
+	(*IdentifyRequest)(nil),           // 24: rootdiff.peer.v2.IdentifyRequest
+	(*IdentifyResponse)(nil),          // 25: rootdiff.peer.v2.IdentifyResponse
+	(*JoinRequest)(nil),               // 26: rootdiff.peer.v2.JoinRequest
+	(*JoinResponse)(nil),              // 27: rootdiff.peer.v2.JoinResponse
+	(*SyncRequest)(nil),               // 28: rootdiff.peer.v2.SyncRequest
+	(*SyncResponse)(nil),              // 29: rootdiff.peer.v2.SyncResponse
+	(*ForwardHeartbeatsRequest)(nil),  // 30: rootdiff.peer.v2.ForwardHeartbeatsRequest
+	(*ForwardHeartbeatsResponse)(nil), // 31: rootdiff.peer.v2.ForwardHeartbeatsResponse
+	(*FetchStateRequest)(nil),         // 32: rootdiff.peer.v2.FetchStateRequest
+	(*FetchStateResponse)(nil),        // 33: rootdiff.peer.v2.FetchStateResponse
+	(*AddressHint)(nil),               // 34: rootdiff.peer.v2.AddressHint
+	(*NodeReport)(nil),                // 35: rootdiff.peer.v2.NodeReport
+	(*ReplicaReport)(nil),             // 36: rootdiff.peer.v2.ReplicaReport
+	nil,                               // 37: rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	nil,                               // 38: rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	(*v1.ClusterConfig)(nil),          // 39: rootdiff.v1.ClusterConfig
+	(*v1.ExpiryRule)(nil),             // 40: rootdiff.v1.ExpiryRule
+	(*v1.Node)(nil),                   // 41: rootdiff.v1.Node
+	(v1.NodeState)(0),                 // 42: rootdiff.v1.NodeState
+	(*v1.ShardPlacement)(nil),         // 43: rootdiff.v1.ShardPlacement
+	(*GenerationGap)(nil),             // 44: rootdiff.peer.v2.GenerationGap
+	(*v1.Token)(nil),                  // 45: rootdiff.v1.Token
+	(*OpenSlot)(nil),                  // 46: rootdiff.peer.v2.OpenSlot
+	(*v1.ConsumerReport)(nil),         // 47: rootdiff.v1.ConsumerReport
+	(*v1.GroupHeartbeat)(nil),         // 48: rootdiff.v1.GroupHeartbeat
+	(*v1.GroupAssignment)(nil),        // 49: rootdiff.v1.GroupAssignment
+	(*v1.Error)(nil),                  // 50: rootdiff.v1.Error
+	(*GroupChange)(nil),               // 51: rootdiff.peer.v2.GroupChange
+	(*SlotRecord)(nil),                // 52: rootdiff.peer.v2.SlotRecord
+	(*SlotRecordKey)(nil),             // 53: rootdiff.peer.v2.SlotRecordKey
+	(*GroupRecord)(nil),               // 54: rootdiff.peer.v2.GroupRecord
+	(*RecoveryFence)(nil),             // 55: rootdiff.peer.v2.RecoveryFence
+	(*ReplicaInspection)(nil),         // 56: rootdiff.peer.v2.ReplicaInspection
+	(*ForcedGroup)(nil),               // 57: rootdiff.peer.v2.ForcedGroup
+	(*v1.ExpiryStatus)(nil),           // 58: rootdiff.v1.ExpiryStatus
+	(*SlotRequest)(nil),               // 59: rootdiff.peer.v2.SlotRequest
+	(*FenceExchange)(nil),             // 60: rootdiff.peer.v2.FenceExchange
+	(*SlotResponse)(nil),              // 61: rootdiff.peer.v2.SlotResponse
+	(*v1.ConfirmDiskResponse)(nil),    // 62: rootdiff.v1.ConfirmDiskResponse
+	(*RecoveryAcknowledgement)(nil),   // 63: rootdiff.peer.v2.RecoveryAcknowledgement
 }
 var file_internal_protocol_peerpb_placement_proto_depIdxs = []int32{
-	37, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
+	39, // 0: rootdiff.peer.v2.ClusterState.config:type_name -> rootdiff.v1.ClusterConfig
 	1,  // 1: rootdiff.peer.v2.ClusterState.nodes:type_name -> rootdiff.peer.v2.NodeRecord
 	2,  // 2: rootdiff.peer.v2.ClusterState.shards:type_name -> rootdiff.peer.v2.PlacementRecord
 	2,  // 3: rootdiff.peer.v2.ClusterState.metadata:type_name -> rootdiff.peer.v2.PlacementRecord
 	3,  // 4: rootdiff.peer.v2.ClusterState.tokens:type_name -> rootdiff.peer.v2.TokenSet
-	5,  // 5: rootdiff.peer.v2.ClusterState.holds:type_name -> rootdiff.peer.v2.HoldSet
-	38, // 6: rootdiff.peer.v2.ClusterState.expiry_rules:type_name -> rootdiff.v1.ExpiryRule
-	39, // 7: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
-	40, // 8: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
+	7,  // 5: rootdiff.peer.v2.ClusterState.holds:type_name -> rootdiff.peer.v2.HoldSet
+	40, // 6: rootdiff.peer.v2.ClusterState.expiry_rules:type_name -> rootdiff.v1.ExpiryRule
+	41, // 7: rootdiff.peer.v2.NodeRecord.node:type_name -> rootdiff.v1.Node
+	42, // 8: rootdiff.peer.v2.NodeRecord.state:type_name -> rootdiff.v1.NodeState
 	2,  // 9: rootdiff.peer.v2.NodeRecord.initial_shards:type_name -> rootdiff.peer.v2.PlacementRecord
-	41, // 10: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
-	42, // 11: rootdiff.peer.v2.PlacementRecord.gaps:type_name -> rootdiff.peer.v2.GenerationGap
+	43, // 10: rootdiff.peer.v2.PlacementRecord.placement:type_name -> rootdiff.v1.ShardPlacement
+	44, // 11: rootdiff.peer.v2.PlacementRecord.gaps:type_name -> rootdiff.peer.v2.GenerationGap
 	4,  // 12: rootdiff.peer.v2.TokenSet.records:type_name -> rootdiff.peer.v2.TokenRecord
-	43, // 13: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
-	6,  // 14: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
-	7,  // 15: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
-	44, // 16: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
-	45, // 17: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
-	9,  // 18: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
-	8,  // 19: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
-	11, // 20: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
-	35, // 21: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
-	46, // 22: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
-	14, // 23: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
-	47, // 24: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
-	48, // 25: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
-	0,  // 26: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 27: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	45, // 28: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
-	10, // 29: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
-	49, // 30: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
-	50, // 31: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	51, // 32: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
-	0,  // 33: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
-	8,  // 34: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
-	50, // 35: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
-	52, // 36: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
-	0,  // 37: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
-	53, // 38: rootdiff.peer.v2.MembershipFile.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	21, // 39: rootdiff.peer.v2.InspectNodeRequest.target:type_name -> rootdiff.peer.v2.NodeTarget
-	53, // 40: rootdiff.peer.v2.NodeInspection.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	0,  // 41: rootdiff.peer.v2.NodeInspection.state:type_name -> rootdiff.peer.v2.ClusterState
-	54, // 42: rootdiff.peer.v2.NodeInspection.replicas:type_name -> rootdiff.peer.v2.ReplicaInspection
-	21, // 43: rootdiff.peer.v2.RecoveryOrder.target:type_name -> rootdiff.peer.v2.NodeTarget
-	55, // 44: rootdiff.peer.v2.RecoveryOrder.groups:type_name -> rootdiff.peer.v2.ForcedGroup
-	0,  // 45: rootdiff.peer.v2.RecoveryOrder.state:type_name -> rootdiff.peer.v2.ClusterState
-	53, // 46: rootdiff.peer.v2.IdentifyResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	39, // 47: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
-	0,  // 48: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
-	53, // 49: rootdiff.peer.v2.JoinResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
-	39, // 50: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
-	33, // 51: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
-	0,  // 52: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	32, // 53: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
-	26, // 54: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
-	0,  // 55: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	0,  // 56: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
-	34, // 57: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
-	36, // 58: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
-	56, // 59: rootdiff.peer.v2.NodeReport.expiry_statuses:type_name -> rootdiff.v1.ExpiryStatus
-	9,  // 60: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
-	22, // 61: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
-	24, // 62: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
-	26, // 63: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
-	30, // 64: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
-	28, // 65: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
-	12, // 66: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
-	57, // 67: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
-	21, // 68: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
-	21, // 69: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
-	58, // 70: rootdiff.peer.v2.Placement.ExchangeFence:input_type -> rootdiff.peer.v2.FenceExchange
-	18, // 71: rootdiff.peer.v2.Placement.InspectNode:input_type -> rootdiff.peer.v2.InspectNodeRequest
-	20, // 72: rootdiff.peer.v2.Placement.RecordRecovery:input_type -> rootdiff.peer.v2.RecoveryOrder
-	20, // 73: rootdiff.peer.v2.Placement.ForceGroups:input_type -> rootdiff.peer.v2.RecoveryOrder
-	23, // 74: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
-	25, // 75: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
-	27, // 76: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
-	31, // 77: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
-	29, // 78: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
-	13, // 79: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
-	59, // 80: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
-	33, // 81: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
-	60, // 82: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	58, // 83: rootdiff.peer.v2.Placement.ExchangeFence:output_type -> rootdiff.peer.v2.FenceExchange
-	19, // 84: rootdiff.peer.v2.Placement.InspectNode:output_type -> rootdiff.peer.v2.NodeInspection
-	61, // 85: rootdiff.peer.v2.Placement.RecordRecovery:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
-	61, // 86: rootdiff.peer.v2.Placement.ForceGroups:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
-	74, // [74:87] is the sub-list for method output_type
-	61, // [61:74] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	45, // 13: rootdiff.peer.v2.TokenRecord.token:type_name -> rootdiff.v1.Token
+	6,  // 14: rootdiff.peer.v2.TokenRates.rates:type_name -> rootdiff.peer.v2.TokenRate
+	8,  // 15: rootdiff.peer.v2.HoldSet.records:type_name -> rootdiff.peer.v2.HoldRecord
+	9,  // 16: rootdiff.peer.v2.HoldRecord.ranges:type_name -> rootdiff.peer.v2.HeldRange
+	46, // 17: rootdiff.peer.v2.HoldRecord.open_slots:type_name -> rootdiff.peer.v2.OpenSlot
+	47, // 18: rootdiff.peer.v2.ConsumerRecord.report:type_name -> rootdiff.v1.ConsumerReport
+	11, // 19: rootdiff.peer.v2.ConsumerRecord.progress:type_name -> rootdiff.peer.v2.GroupProgress
+	10, // 20: rootdiff.peer.v2.ConsumerRecord.other_reporters:type_name -> rootdiff.peer.v2.ConsumerRecord
+	13, // 21: rootdiff.peer.v2.GroupProgress.former_leases:type_name -> rootdiff.peer.v2.FormerLease
+	37, // 22: rootdiff.peer.v2.GroupUpdate.progress:type_name -> rootdiff.peer.v2.GroupUpdate.ProgressEntry
+	48, // 23: rootdiff.peer.v2.GroupHeartbeats.heartbeats:type_name -> rootdiff.v1.GroupHeartbeat
+	16, // 24: rootdiff.peer.v2.GroupAssignments.results:type_name -> rootdiff.peer.v2.GroupResult
+	49, // 25: rootdiff.peer.v2.GroupResult.assignment:type_name -> rootdiff.v1.GroupAssignment
+	50, // 26: rootdiff.peer.v2.GroupResult.error:type_name -> rootdiff.v1.Error
+	0,  // 27: rootdiff.peer.v2.MetadataEntry.delta:type_name -> rootdiff.peer.v2.ClusterState
+	10, // 28: rootdiff.peer.v2.MetadataEntry.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	47, // 29: rootdiff.peer.v2.MetadataEntry.removed_consumers:type_name -> rootdiff.v1.ConsumerReport
+	12, // 30: rootdiff.peer.v2.MetadataEntry.group_updates:type_name -> rootdiff.peer.v2.GroupUpdate
+	51, // 31: rootdiff.peer.v2.MetadataEntry.group_changes:type_name -> rootdiff.peer.v2.GroupChange
+	52, // 32: rootdiff.peer.v2.MetadataEntry.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	53, // 33: rootdiff.peer.v2.MetadataEntry.removed_slot_records:type_name -> rootdiff.peer.v2.SlotRecordKey
+	0,  // 34: rootdiff.peer.v2.MetadataSnapshot.state:type_name -> rootdiff.peer.v2.ClusterState
+	10, // 35: rootdiff.peer.v2.MetadataSnapshot.consumers:type_name -> rootdiff.peer.v2.ConsumerRecord
+	52, // 36: rootdiff.peer.v2.MetadataSnapshot.slot_records:type_name -> rootdiff.peer.v2.SlotRecord
+	54, // 37: rootdiff.peer.v2.MetadataSnapshot.groups:type_name -> rootdiff.peer.v2.GroupRecord
+	0,  // 38: rootdiff.peer.v2.MembershipFile.state:type_name -> rootdiff.peer.v2.ClusterState
+	55, // 39: rootdiff.peer.v2.MembershipFile.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	23, // 40: rootdiff.peer.v2.InspectNodeRequest.target:type_name -> rootdiff.peer.v2.NodeTarget
+	55, // 41: rootdiff.peer.v2.NodeInspection.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	0,  // 42: rootdiff.peer.v2.NodeInspection.state:type_name -> rootdiff.peer.v2.ClusterState
+	56, // 43: rootdiff.peer.v2.NodeInspection.replicas:type_name -> rootdiff.peer.v2.ReplicaInspection
+	23, // 44: rootdiff.peer.v2.RecoveryOrder.target:type_name -> rootdiff.peer.v2.NodeTarget
+	57, // 45: rootdiff.peer.v2.RecoveryOrder.groups:type_name -> rootdiff.peer.v2.ForcedGroup
+	0,  // 46: rootdiff.peer.v2.RecoveryOrder.state:type_name -> rootdiff.peer.v2.ClusterState
+	55, // 47: rootdiff.peer.v2.IdentifyResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	41, // 48: rootdiff.peer.v2.JoinRequest.node:type_name -> rootdiff.v1.Node
+	0,  // 49: rootdiff.peer.v2.JoinResponse.state:type_name -> rootdiff.peer.v2.ClusterState
+	55, // 50: rootdiff.peer.v2.JoinResponse.fence:type_name -> rootdiff.peer.v2.RecoveryFence
+	41, // 51: rootdiff.peer.v2.SyncRequest.node:type_name -> rootdiff.v1.Node
+	35, // 52: rootdiff.peer.v2.SyncRequest.report:type_name -> rootdiff.peer.v2.NodeReport
+	0,  // 53: rootdiff.peer.v2.SyncResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	34, // 54: rootdiff.peer.v2.SyncResponse.address_hints:type_name -> rootdiff.peer.v2.AddressHint
+	28, // 55: rootdiff.peer.v2.ForwardHeartbeatsRequest.heartbeats:type_name -> rootdiff.peer.v2.SyncRequest
+	0,  // 56: rootdiff.peer.v2.ForwardHeartbeatsResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	0,  // 57: rootdiff.peer.v2.FetchStateResponse.delta:type_name -> rootdiff.peer.v2.ClusterState
+	36, // 58: rootdiff.peer.v2.NodeReport.replicas:type_name -> rootdiff.peer.v2.ReplicaReport
+	38, // 59: rootdiff.peer.v2.NodeReport.held_bytes:type_name -> rootdiff.peer.v2.NodeReport.HeldBytesEntry
+	58, // 60: rootdiff.peer.v2.NodeReport.expiry_statuses:type_name -> rootdiff.v1.ExpiryStatus
+	11, // 61: rootdiff.peer.v2.GroupUpdate.ProgressEntry.value:type_name -> rootdiff.peer.v2.GroupProgress
+	24, // 62: rootdiff.peer.v2.Placement.Identify:input_type -> rootdiff.peer.v2.IdentifyRequest
+	26, // 63: rootdiff.peer.v2.Placement.Join:input_type -> rootdiff.peer.v2.JoinRequest
+	28, // 64: rootdiff.peer.v2.Placement.Sync:input_type -> rootdiff.peer.v2.SyncRequest
+	32, // 65: rootdiff.peer.v2.Placement.FetchState:input_type -> rootdiff.peer.v2.FetchStateRequest
+	30, // 66: rootdiff.peer.v2.Placement.ForwardHeartbeats:input_type -> rootdiff.peer.v2.ForwardHeartbeatsRequest
+	14, // 67: rootdiff.peer.v2.Placement.CoordinateGroups:input_type -> rootdiff.peer.v2.GroupHeartbeats
+	59, // 68: rootdiff.peer.v2.Placement.UpdateSlots:input_type -> rootdiff.peer.v2.SlotRequest
+	5,  // 69: rootdiff.peer.v2.Placement.AllocateRates:input_type -> rootdiff.peer.v2.TokenRates
+	23, // 70: rootdiff.peer.v2.Placement.GetReport:input_type -> rootdiff.peer.v2.NodeTarget
+	23, // 71: rootdiff.peer.v2.Placement.ConfirmDisk:input_type -> rootdiff.peer.v2.NodeTarget
+	60, // 72: rootdiff.peer.v2.Placement.ExchangeFence:input_type -> rootdiff.peer.v2.FenceExchange
+	20, // 73: rootdiff.peer.v2.Placement.InspectNode:input_type -> rootdiff.peer.v2.InspectNodeRequest
+	22, // 74: rootdiff.peer.v2.Placement.RecordRecovery:input_type -> rootdiff.peer.v2.RecoveryOrder
+	22, // 75: rootdiff.peer.v2.Placement.ForceGroups:input_type -> rootdiff.peer.v2.RecoveryOrder
+	25, // 76: rootdiff.peer.v2.Placement.Identify:output_type -> rootdiff.peer.v2.IdentifyResponse
+	27, // 77: rootdiff.peer.v2.Placement.Join:output_type -> rootdiff.peer.v2.JoinResponse
+	29, // 78: rootdiff.peer.v2.Placement.Sync:output_type -> rootdiff.peer.v2.SyncResponse
+	33, // 79: rootdiff.peer.v2.Placement.FetchState:output_type -> rootdiff.peer.v2.FetchStateResponse
+	31, // 80: rootdiff.peer.v2.Placement.ForwardHeartbeats:output_type -> rootdiff.peer.v2.ForwardHeartbeatsResponse
+	15, // 81: rootdiff.peer.v2.Placement.CoordinateGroups:output_type -> rootdiff.peer.v2.GroupAssignments
+	61, // 82: rootdiff.peer.v2.Placement.UpdateSlots:output_type -> rootdiff.peer.v2.SlotResponse
+	5,  // 83: rootdiff.peer.v2.Placement.AllocateRates:output_type -> rootdiff.peer.v2.TokenRates
+	35, // 84: rootdiff.peer.v2.Placement.GetReport:output_type -> rootdiff.peer.v2.NodeReport
+	62, // 85: rootdiff.peer.v2.Placement.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	60, // 86: rootdiff.peer.v2.Placement.ExchangeFence:output_type -> rootdiff.peer.v2.FenceExchange
+	21, // 87: rootdiff.peer.v2.Placement.InspectNode:output_type -> rootdiff.peer.v2.NodeInspection
+	63, // 88: rootdiff.peer.v2.Placement.RecordRecovery:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	63, // 89: rootdiff.peer.v2.Placement.ForceGroups:output_type -> rootdiff.peer.v2.RecoveryAcknowledgement
+	76, // [76:90] is the sub-list for method output_type
+	62, // [62:76] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_placement_proto_init() }
@@ -3446,17 +3573,17 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	file_internal_protocol_peerpb_slot_proto_init()
 	file_internal_protocol_peerpb_group_proto_init()
 	file_internal_protocol_peerpb_recovery_proto_init()
-	file_internal_protocol_peerpb_placement_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
-	file_internal_protocol_peerpb_placement_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_protocol_peerpb_placement_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_placement_proto_rawDesc), len(file_internal_protocol_peerpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Placement_ForwardHeartbeats_FullMethodName = "/rootdiff.peer.v2.Placement/ForwardHeartbeats"
 	Placement_CoordinateGroups_FullMethodName  = "/rootdiff.peer.v2.Placement/CoordinateGroups"
 	Placement_UpdateSlots_FullMethodName       = "/rootdiff.peer.v2.Placement/UpdateSlots"
+	Placement_AllocateRates_FullMethodName     = "/rootdiff.peer.v2.Placement/AllocateRates"
 	Placement_GetReport_FullMethodName         = "/rootdiff.peer.v2.Placement/GetReport"
 	Placement_ConfirmDisk_FullMethodName       = "/rootdiff.peer.v2.Placement/ConfirmDisk"
 	Placement_ExchangeFence_FullMethodName     = "/rootdiff.peer.v2.Placement/ExchangeFence"
@@ -57,6 +58,8 @@ type PlacementClient interface {
 	CoordinateGroups(ctx context.Context, in *GroupHeartbeats, opts ...grpc.CallOption) (*GroupAssignments, error)
 	// UpdateSlots passes a consumer's report, or the reopening of a slot, to the metadata leader.
 	UpdateSlots(ctx context.Context, in *SlotRequest, opts ...grpc.CallOption) (*SlotResponse, error)
+	// AllocateRates takes a node's demands to the metadata leader, which answers with that node's shares.
+	AllocateRates(ctx context.Context, in *TokenRates, opts ...grpc.CallOption) (*TokenRates, error)
 	GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error)
 	ConfirmDisk(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*v1.ConfirmDiskResponse, error)
 	// ExchangeFence gives both nodes the later of their fences. It returns once the receiver's is durable.
@@ -147,6 +150,16 @@ func (c *placementClient) UpdateSlots(ctx context.Context, in *SlotRequest, opts
 	return out, nil
 }
 
+func (c *placementClient) AllocateRates(ctx context.Context, in *TokenRates, opts ...grpc.CallOption) (*TokenRates, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TokenRates)
+	err := c.cc.Invoke(ctx, Placement_AllocateRates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *placementClient) GetReport(ctx context.Context, in *NodeTarget, opts ...grpc.CallOption) (*NodeReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeReport)
@@ -229,6 +242,8 @@ type PlacementServer interface {
 	CoordinateGroups(context.Context, *GroupHeartbeats) (*GroupAssignments, error)
 	// UpdateSlots passes a consumer's report, or the reopening of a slot, to the metadata leader.
 	UpdateSlots(context.Context, *SlotRequest) (*SlotResponse, error)
+	// AllocateRates takes a node's demands to the metadata leader, which answers with that node's shares.
+	AllocateRates(context.Context, *TokenRates) (*TokenRates, error)
 	GetReport(context.Context, *NodeTarget) (*NodeReport, error)
 	ConfirmDisk(context.Context, *NodeTarget) (*v1.ConfirmDiskResponse, error)
 	// ExchangeFence gives both nodes the later of their fences. It returns once the receiver's is durable.
@@ -269,6 +284,9 @@ func (UnimplementedPlacementServer) CoordinateGroups(context.Context, *GroupHear
 }
 func (UnimplementedPlacementServer) UpdateSlots(context.Context, *SlotRequest) (*SlotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method UpdateSlots not implemented")
+}
+func (UnimplementedPlacementServer) AllocateRates(context.Context, *TokenRates) (*TokenRates, error) {
+	return nil, status.Error(codes.Unimplemented, "method AllocateRates not implemented")
 }
 func (UnimplementedPlacementServer) GetReport(context.Context, *NodeTarget) (*NodeReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReport not implemented")
@@ -435,6 +453,24 @@ func _Placement_UpdateSlots_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_AllocateRates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TokenRates)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).AllocateRates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_AllocateRates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).AllocateRates(ctx, req.(*TokenRates))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Placement_GetReport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeTarget)
 	if err := dec(in); err != nil {
@@ -577,6 +613,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "UpdateSlots",
 			Handler:    _Placement_UpdateSlots_Handler,
+		},
+		{
+			MethodName: "AllocateRates",
+			Handler:    _Placement_AllocateRates_Handler,
 		},
 		{
 			MethodName: "GetReport",

@@ -59,6 +59,7 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 	} else if err := a.checkTokenState(); err != nil {
 		return nil, nil, err
 	}
+	principal.IsToken = true
 	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
 	var checkToken func()
 	checkToken = func() {

@@ -43,6 +43,8 @@ type Principal struct {
 	Prefixes [][]byte
 	// Consumers has the consumer and group names that it may use besides Name. A final "*" matches any text.
 	Consumers []string
+	// IsToken is false for a certificate, whose Name may equal that of a token.
+	IsToken bool
 }
 
 // Unrestricted is the principal of peers, and of every request to a node without authentication.
