@@ -40,8 +40,10 @@ type cluster struct {
 	memberCount atomic.Int32
 
 	lastRequestID atomic.Uint64
-	// writers is allocated by the first write; see getWriter.
-	writers atomic.Pointer[[]atomic.Pointer[writerPage]]
+	// A page of writers is allocated by its first write; see getWriter.
+	writers [wire.MaxShardCount / writerPageShardCount]atomic.Pointer[writerPage]
+	// keyReads holds the unused *keyRead.
+	keyReads sync.Pool
 	// writersDue is when the monitor next visits the writers; see checkWritersBy.
 	writersDue atomic.Int64
 	hub        doorbellHub

@@ -101,15 +101,18 @@ func (e *exchange) enqueue(writer *queuedWriter, read *readCall) *Error {
 	return err
 }
 
-// takeReads moves the queued reads to sentReads, and returns them. It reuses buffer.
-func (e *exchange) takeReads(buffer []*readCall) (reads []*readCall) {
+// packReads appends queued reads to fields until it has maxBytes, and moves them to sentReads. It encodes under the
+// mutex, so that a call may be reused as soon as it has ended.
+func (e *exchange) packReads(fields []byte, maxBytes int) []byte {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	reads, e.queuedReads = e.queuedReads, buffer[:0]
-	for _, read := range reads {
-		e.sentReads[read.id] = read
+	count := 0
+	for ; count < len(e.queuedReads) && len(fields) < maxBytes; count++ {
+		read := e.queuedReads[count]
+		fields, e.sentReads[read.id] = rpc.AppendField(fields, read.field, read.request), read
 	}
-	return reads
+	e.queuedReads = slices.Delete(e.queuedReads, 0, count)
+	return fields
 }
 
 func (e *exchange) runSender(ctx context.Context) {
@@ -124,7 +127,6 @@ func (e *exchange) runSender(ctx context.Context) {
 	sender := rpc.NewSender(stream, func() { wait.Notify(e.wake) })
 	go e.runReceiver(stream)
 	var (
-		reads []*readCall
 		// IDs start at 1, since 0 means that a batch has no attempt.
 		writes = writeMessage{sentWrites: sentWrites{firstID: 1}, stream: e}
 		fields []byte
@@ -151,15 +153,8 @@ func (e *exchange) runSender(ctx context.Context) {
 		}
 		now := getMonotonicTime()
 		e.packWrites(&writes, now)
-		isBacklogged := len(writes.packed) >= messageBytes
-		reads = e.takeReads(reads)
-		for _, read := range reads {
-			if len(fields)+len(writes.packed) >= messageBytes {
-				send(now)
-			}
-			fields = rpc.AppendField(fields, read.field, read.request)
-		}
-		clear(reads)
+		fields = e.packReads(fields, max(messageBytes-len(writes.packed), messageBytes/4))
+		isBacklogged := len(fields)+len(writes.packed) >= messageBytes
 		e.node.cluster.armMonitor()
 		if len(fields)+len(writes.packed) > 0 {
 			send(now)

@@ -257,8 +257,17 @@ func waitForRead[Result readResult](ctx context.Context, call *readCall) (result
 	select {
 	case <-call.done:
 	case <-ctx.Done():
-		return result, newTimeoutError(fmt.Sprintf("read of shard %d", call.shard), call.lastError.Load(), ctx.Err())
+		return result, call.newTimeoutError(ctx.Err())
 	}
+	return getReadResult[Result](call)
+}
+
+func (r *readCall) newTimeoutError(cause error) error {
+	return newTimeoutError(fmt.Sprintf("read of shard %d", r.shard), r.lastError.Load(), cause)
+}
+
+// getReadResult returns the result of a call that is done.
+func getReadResult[Result readResult](call *readCall) (result Result, err error) {
 	if call.err != nil {
 		if call.err.Code == apierror.Resnapshot && call.field != pagesField {
 			return result, apierror.New(apierror.Unavailable, "%s", call.err.Message)
@@ -313,23 +322,6 @@ func (c *Client) GetWithProof(ctx context.Context, key []byte) (ProvenRecord, er
 	record := newRecord(key, result)
 	record.ValueHash = valueHash
 	return ProvenRecord{Record: record, Found: found, Proof: bytes.Clone(result.Proof), Root: root}, nil
-}
-
-func (c *Client) readKey(ctx context.Context, key []byte, withProof bool) (cluster *cluster, result *rootdiffv1.KeyReadResult, err error) {
-	if err := wire.ValidateKey(key); err != nil {
-		return nil, nil, err
-	}
-	ctx, cancel := c.withTimeout(ctx)
-	defer cancel()
-	cluster, err = c.getCluster(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	call := cluster.newRead(ctx, keyspace.LocateKey(key, cluster.shardCount), readsField)
-	// The key is copied because the request may outlive a call that timed out.
-	call.start(&rootdiffv1.KeyRead{Id: call.id, Key: bytes.Clone(key), WithProof: withProof})
-	result, err = waitForRead[*rootdiffv1.KeyReadResult](ctx, call)
-	return cluster, result, err
 }
 
 // ListShards returns, in shard order, roots that cover every write acknowledged before the call.

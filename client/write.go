@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -161,6 +161,9 @@ func (c *Client) getWriteDeadline(ctx context.Context, now time.Duration) time.D
 
 // submit validates a transaction and appends it to its shard's queue.
 func (c *Client) submit(ctx context.Context, operations []Operation, option *WriteOption, pending transaction) (*shardWriter, error) {
+	if cluster := c.cluster.Load(); cluster != nil && len(operations) > 0 {
+		prefetch.Write(cluster.getWriter(keyspace.LocateKey(operations[0].Key, cluster.shardCount), false))
+	}
 	if err := ctx.Err(); err != nil {
 		return nil, newTimeoutError("write", nil, err)
 	}
@@ -179,7 +182,6 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 		return nil, err
 	}
 	writer := cluster.getWriter(shard, false)
-	prefetch.Write(writer)
 	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
 	// use a second session unless they have to stay behind an asynchronous write.
 	if option.depth > 0 && pending.waiter != nil && !writer.hasAsynchronousWrites() {
@@ -206,7 +208,7 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	}
 }
 
-const writerPageShardCount = 16
+const writerPageShardCount = 64
 
 // writerPage holds the two sessions of each of some consecutive shards.
 type writerPage struct {
@@ -214,10 +216,7 @@ type writerPage struct {
 }
 
 func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
-	if c.writers.Load() == nil {
-		c.writers.CompareAndSwap(nil, new(make([]atomic.Pointer[writerPage], (c.shardCount-1)/writerPageShardCount+1)))
-	}
-	slot, index := &(*c.writers.Load())[shard/writerPageShardCount], shard%writerPageShardCount
+	slot, index := &c.writers[shard/writerPageShardCount], shard%writerPageShardCount
 	if slot.Load() == nil {
 		slot.CompareAndSwap(nil, c.newWriterPage(shard-index))
 	}
@@ -238,13 +237,11 @@ func (c *cluster) newWriterPage(firstShard uint32) *writerPage {
 }
 
 func (c *cluster) iterateWriters(yield func(*shardWriter) bool) {
-	if writers := c.writers.Load(); writers != nil {
-		for pageIndex := range *writers {
-			page := (*writers)[pageIndex].Load()
-			for index := 0; page != nil && index < writerPageShardCount; index++ {
-				if !yield(&page.main[index]) || !yield(&page.writeBack[index]) {
-					return
-				}
+	for pageIndex := range c.writers {
+		page := c.writers[pageIndex].Load()
+		for index := 0; page != nil && index < writerPageShardCount && page.main[index].shard < c.shardCount; index++ {
+			if !yield(&page.main[index]) || !yield(&page.writeBack[index]) {
+				return
 			}
 		}
 	}

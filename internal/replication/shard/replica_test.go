@@ -142,7 +142,7 @@ func (f *fixture) propose(command Command) *completion { return f.submit(Write{C
 func (s *state) describeSessions() map[SessionID]string {
 	descriptions := map[SessionID]string{}
 	for _, session := range s.sessions.list() {
-		descriptions[session.id] = fmt.Sprint(session.openIndex, session.usedClockMs, session.lastSequence, session.results, session.resultCount, session.resultBytes)
+		descriptions[session.id] = fmt.Sprintf("%d %d %d %x %d %d", session.openIndex, session.usedClockMs, session.lastSequence, session.results, session.resultCount, session.resultBytes)
 	}
 	return descriptions
 }

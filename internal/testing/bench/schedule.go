@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// minSleep is the least time between a busy writer's bursts. It counts toward every latency.
-	minSleep = 500 * time.Microsecond
-	maxSleep = 20 * time.Millisecond
+	// minSleep is the least time between a busy writer's bursts. It counts toward every latency. It grows up to fourfold in
+	// proportion to the number of writers beyond maxFastWriterCount, since each burst starts with cold caches.
+	minSleep           = 500 * time.Microsecond
+	maxFastWriterCount = 16
+	maxSleep           = 20 * time.Millisecond
 	// clockInterval is the number of overdue writes that are sent per reading of the clock.
 	clockInterval = 32
 	// maxOverrunUs is how long after a segment's end a writer still sends what the segment scheduled.
@@ -115,14 +117,16 @@ func (w *writer) drawScheduledWrite(scheduledUs int64) {
 	w.burst = slices.Grow(w.burst, 1)[:len(w.burst)+1]
 	next := &w.burst[len(w.burst)-1]
 	next.operations, next.scheduledUs = w.generator.DrawWrite(&w.pool.mix, next.operations), scheduledUs
-	prefetch.Write(w.activeKeys.getBucket(next.operations[0].Number))
+	for _, operation := range next.operations {
+		prefetch.Read(w.activeKeys.getBucket(operation.Number))
+	}
 }
 
 func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 	var lag histogram.Histogram
 	var unsentCount uint64
 	pool, meanIntervalUs := w.pool, 1e6/(segment.Rate*w.generator.Share)
-	scheduledUs := float64(segment.startUs)
+	scheduledUs, burstInterval := float64(segment.startUs), minSleep*time.Duration(min(max(len(pool.writers)/maxFastWriterCount, 1), 4))
 	scheduleNext := func() {
 		scheduledUs += w.generator.DrawInterval() * meanIntervalUs / pool.getRateFactor(int64(scheduledUs)-segment.startUs)
 	}
@@ -151,9 +155,9 @@ func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 		}
 		cancel()
 		if waitUs := int64(scheduledUs) - nowUs; waitUs > 0 && w.heldKeyCount > 0 {
-			time.Sleep(minSleep)
+			time.Sleep(burstInterval)
 		} else if waitUs > 0 {
-			time.Sleep(min(max(time.Duration(waitUs)*time.Microsecond, minSleep), maxSleep))
+			time.Sleep(min(max(time.Duration(waitUs)*time.Microsecond, burstInterval), maxSleep))
 		}
 	}
 	if remainingUs := float64(segment.endUs.Load()) - scheduledUs; remainingUs >= 1 && ctx.Err() == nil {
