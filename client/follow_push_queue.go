@@ -124,6 +124,15 @@ func (f *follower) discardQueuedPushes(shard *followedShard) {
 	shard.queuedPushes = nil
 }
 
+// deliverPushes delivers the queued pushes in a row. They are one diff that could not be merged, whose rest must not wait for every other shard.
+func (f *follower) deliverPushes(w *worker, shard *followedShard) {
+	for range len(shard.queuedPushes) {
+		if f.deliverPush(w, shard); len(shard.queuedPushes) == 0 || f.isReloadDue || f.ctx.Err() != nil {
+			return
+		}
+	}
+}
+
 // deliverPush hands the first queued push to the handler.
 func (f *follower) deliverPush(w *worker, shard *followedShard) {
 	queued, reader := shard.queuedPushes[0], &shard.reader

@@ -329,7 +329,7 @@ func (f *follower) runNextJob(w *worker) bool {
 		if shard.hasBatch() && shard.isCallDone {
 			f.deliverPage(w, shard)
 		} else if shard.hasBatch() {
-			f.deliverPush(w, shard)
+			f.deliverPushes(w, shard)
 		}
 	}
 	return true

@@ -34,12 +34,15 @@ type fanOutLoop struct {
 	// activeFeeds include every feed that has a member or a joiner, except for the activated ones.
 	activeFeeds []*feed
 	swept       []*subscriber
+	// smallPushInterval is the least time between a subscriber's messages unless its pushes are large.
+	smallPushInterval time.Duration
 	// sending alternates with Service.dueSubscribers.
 	sending []*subscriber
 }
 
 // run follows each tick with a pause in proportion to its pushes, since each can cost a message here or in a gateway.
-// A quiet node thus adds no delay.
+// A quiet node thus adds no delay. A busy one ticks twice per frame interval, but sends small pushes only once: their cost is that of
+// their messages, whereas a consumer of large ones needs the time to apply them.
 func (l *fanOutLoop) run() {
 	l.timer = time.NewTimer(0)
 	defer l.timer.Stop()
@@ -53,10 +56,18 @@ func (l *fanOutLoop) run() {
 		startedAt, earlierCount := time.Now(), l.counters.pushCount.Load()
 		l.readFeeds(l.selectFeeds())
 		hasSubscriptions := l.finishTick()
-		l.sendMessages()
+		hasDeferredMessages := l.sendMessages()
 		pushCount := int(l.counters.pushCount.Load() - earlierCount)
-		if pause := l.config.Admission.GetInterval(startedAt, admission.FrameCadence, pushCount) - time.Since(startedAt); pause > 0 {
+		interval := l.config.Admission.GetInterval(startedAt, admission.FrameCadence, pushCount)
+		maxInterval := l.config.Admission.GetInterval(startedAt, admission.FrameCadence, admission.ManyMessages)
+		if l.smallPushInterval = 0; interval > maxInterval/2 {
+			interval, l.smallPushInterval = maxInterval/2, maxInterval*3/4
+		}
+		if pause := interval - time.Since(startedAt); pause > 0 {
 			l.waitForTimer(pause, nil)
+		}
+		if hasDeferredMessages {
+			wait.Notify(l.wake)
 		}
 		if l.timer.Stop(); hasSubscriptions {
 			l.timer.Reset(sweepInterval - time.Since(l.sweptAt))
@@ -244,13 +255,18 @@ func (s *subscription) sendProgress() {
 	}
 }
 
-func (l *fanOutLoop) sendMessages() {
+// sendMessages reports whether it has left a message to the next tick.
+func (l *fanOutLoop) sendMessages() bool {
 	l.mutex.Lock()
 	l.sending, l.dueSubscribers = l.dueSubscribers, l.sending[:0]
 	l.mutex.Unlock()
+	var hasDeferredMessages atomic.Bool
 	sendAll := func(subscribers []*subscriber) {
 		for _, due := range subscribers {
-			due.sendMessage()
+			if !due.sendMessage(l.smallPushInterval) {
+				hasDeferredMessages.Store(true)
+				l.addDueSubscriber(due)
+			}
 		}
 	}
 	var senders sync.WaitGroup
@@ -262,4 +278,5 @@ func (l *fanOutLoop) sendMessages() {
 	sendAll(remaining)
 	senders.Wait()
 	clear(l.sending)
+	return hasDeferredMessages.Load()
 }

@@ -400,8 +400,8 @@ func TestPushesEqualBruteForceDiffs(t *testing.T) {
 	}
 }
 
-func TestBusyNodeReadsEachShardOnceAndSendsOneMessagePerTick(t *testing.T) {
-	const consumerCount, tickCount = 150, 10
+func TestBusyNodeReadsEachShardOncePerTickAndSendsSmallPushesOncePerFrame(t *testing.T) {
+	const consumerCount, frameCount = 150, 10
 	runNode(t, func(t *testing.T, n *testNode) {
 		var consumers []*testConsumer
 		for index := range consumerCount {
@@ -410,13 +410,16 @@ func TestBusyNodeReadsEachShardOnceAndSendsOneMessagePerTick(t *testing.T) {
 				consumers[index].subscribe(shard, 0, false, "shared", fmt.Sprint(index, "/"))
 			}
 		}
-		for _, c := range consumers {
+		large := n.startConsumer()
+		large.subscribe(0, 0, false, "large")
+		for _, c := range append(consumers, large) {
 			c.waitAndVerify(0)
 			c.messageCount = 0
 			require.NoError(t, c.getError()) // The lock orders the write.
 		}
 		earlierReadCount := n.service.Stats().ReadCount
-		for step := range tickCount * 10 {
+		for step := range frameCount * 10 {
+			n.publishValue(0, "large", fmt.Sprint(step, strings.Repeat("v", largePushBytes)), 0)
 			for shard := range uint32(testShardCount) {
 				n.publishValue(shard, "shared", fmt.Sprint(step), 0)
 			}
@@ -424,9 +427,11 @@ func TestBusyNodeReadsEachShardOnceAndSendsOneMessagePerTick(t *testing.T) {
 		}
 		for _, c := range consumers {
 			c.waitAndVerify(admission.FrameCadence.Busy / consumerCount)
-			require.InDelta(t, tickCount, c.messageCount, 3)
+			require.InDelta(t, frameCount, c.messageCount, 3)
 		}
-		require.LessOrEqual(t, n.service.Stats().ReadCount-earlierReadCount, uint64((tickCount+3)*testShardCount))
+		large.waitAndVerify(0)
+		require.InDelta(t, 2*frameCount, large.messageCount, 3)
+		require.LessOrEqual(t, n.service.Stats().ReadCount-earlierReadCount, uint64((2*frameCount+3)*testShardCount))
 	})
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// maxQueuedBytes bounds a message before its last push.
 	maxQueuedBytes = 8 << 20
+	// largePushBytes is the mean size from which copying a message costs about as much as its system calls.
+	largePushBytes = 2 << 10
 	// A queue keeps its memory while that is at most minSpareBytes, or maxSpareFactor times the size of its last message.
 	minSpareBytes, maxSpareFactor = 2 << 10, 8
 )
@@ -49,6 +51,7 @@ type subscriber struct {
 	mutex sync.Mutex // Guards the remaining fields, and is held during a send.
 	// queue has the packed pushes of the next message. confirmedAt is the oldest confirmation of their roots, or zero.
 	queue       []byte
+	pushCount   int
 	confirmedAt time.Time
 	// isDue is true from scheduleMessage until the message is sent. blockedAt is when it first could not be, or zero.
 	isDue             bool
@@ -86,6 +89,7 @@ func (s *subscriber) queuePush(push *wire.Push, changes *selectedChanges, confir
 		s.confirmedAt = confirmedAt
 	}
 	s.setQueue(changes.appendPush(s.queue, push))
+	s.pushCount++
 	s.scheduleMessage()
 	s.service.counters.pushCount.Add(1)
 	return true
@@ -110,21 +114,25 @@ func (s *subscriber) setQueue(queue []byte) {
 	s.queue = queue
 }
 
-// sendMessage sends the message that is due. If the stream is not writable, it is called again once that has changed.
-func (s *subscriber) sendMessage() {
+// sendMessage sends the message that is due. If the stream is not writable, it is called again once that has changed. It returns
+// false, and does nothing, if the pushes are small and the last message was sent within smallPushInterval.
+func (s *subscriber) sendMessage(smallPushInterval time.Duration) bool {
 	// The status covers only the pushes that were queued before it.
 	status := s.service.status.Load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isDue {
-		return
+		return true
 	}
 	now := time.Now()
+	if len(s.queue) < s.pushCount*largePushBytes && now.Sub(s.sentAt) < smallPushInterval {
+		return false
+	}
 	if !s.sender.IsWritable() {
 		if s.blockedAt.IsZero() {
 			s.blockedAt = now
 		}
-		return
+		return true
 	}
 	heartbeat := wire.PushHeartbeat{Clock: now.Sub(s.openedAt) + 1, ConfirmationAge: now.Sub(status.confirmedAt), Interval: status.heartbeatInterval}
 	if !s.confirmedAt.IsZero() {
@@ -138,7 +146,8 @@ func (s *subscriber) sendMessage() {
 	if cap(s.queue) > max(minSpareBytes, maxSpareFactor*len(s.queue)) {
 		s.setQueue(nil)
 	}
-	s.queue, s.confirmedAt, s.isDue, s.blockedAt, s.sentAt = s.queue[:0], time.Time{}, false, time.Time{}, now
+	s.queue, s.pushCount, s.confirmedAt, s.isDue, s.blockedAt, s.sentAt = s.queue[:0], 0, time.Time{}, false, time.Time{}, now
 	s.service.counters.messageCount.Add(1)
 	s.service.counters.sentBytes.Add(uint64(byteCount))
+	return true
 }

@@ -58,7 +58,7 @@ func (s *Service) ServeStream(stream grpc.ServerStream, shardCount uint32) error
 	ctx, disconnect := wait.BindContext(stream.Context(), s.ctx, func() error { return errClosed })
 	defer disconnect(nil)
 	added := &subscriber{service: s, disconnect: disconnect, openedAt: time.Now(), subscriptions: map[uint64]*subscription{}}
-	added.sender = rpc.NewSender(stream, added.sendMessage)
+	added.sender = rpc.NewSender(stream, func() { added.sendMessage(0) })
 	added.account = s.config.Budget.OpenAccount(ctx, func() int { return int(added.queueBytes.Load()) })
 	defer added.account.Close()
 	s.addSubscriber(added)

@@ -152,11 +152,22 @@ func testManyShardsAreRefused(t *testing.T, f *fixture) {
 	_, batch = f.send(follow+"&shards=0&allow_resnapshot=true", "", "Last-Event-ID", foreignID).readEvent("")
 	require.Equal(t, true, batch["snapshot_begin"])
 
-	longFilter := "GET /v1/follow?shards=0,1&prefix=" + strings.Repeat("p", 4000)
-	stream := f.send(longFilter, "")
-	stream.readEvent("")
+	// The cursors of an earlier release have the whole filter, so two of them exceed the size of an ID.
+	longPrefix := strings.Repeat("p", 4000)
+	longFilter, longCursors := "GET /v1/follow?shards=0,1,2&prefix="+longPrefix, ""
+	roots, err := f.client.ListShards(f.ctx)
+	require.NoError(t, err)
+	for _, root := range roots[:3] {
+		info, err := client.ParseCursor(root.Cursor)
+		require.NoError(t, err)
+		info.Prefixes = [][]byte{[]byte(longPrefix)}
+		longCursors += "&cursor=" + string(info.GetCursor())
+	}
+	stream := f.send(longFilter+longCursors, "")
 	id, _ = stream.readEvent("")
 	requireRefusal(longFilter, id)
+	id, _ = stream.readEvent("")
+	f.send(longFilter, "", "Last-Event-ID", id).readEvent("")
 }
 
 func testMemberWithOwnCursorsIsRefused(t *testing.T, f *fixture) {
