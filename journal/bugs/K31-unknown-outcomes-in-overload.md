@@ -3,5 +3,5 @@
 - **Found by:** the project's benchmarks (a model).
 - **Symptom:** A mild overload left 3,822 writes with `outcome_unknown`, beside about 120,000 refusals. With nodes of one core and a deadline of 900 ms, they are 0.4 to 3.6% of the failed writes.
 - **Cause:** A congested client refuses an unsent write 650 ms before its deadline. One that it has sent can take longer, and its outcome is then unknown. The answer is true, and the write applies at most once.
-- **Fix:** None. Only the node's reply can show that a sent write was not applied, and in an overload that is late too. [Admission](../admission.md) has the margins that were tried.
-- **Test:** `TestOverloadLeavesNoOutcomeUnknown`, an expected failure that showed in 3 runs of 3.
+- **Fix:** Partial: the client [no longer sends](../cost-per-write.md#overload) a write that has expired, or whose remaining time is below the node's latency. Only the node's reply can show that a sent write was not applied, and in an overload that is late too. [Admission](../admission.md) has the margins that were tried.
+- **Test:** `TestOverloadLeavesNoOutcomeUnknown`, an expected failure. It showed in 3 runs of 3 before that.
