@@ -59,6 +59,16 @@ The test on real processes found that `status` was healthy while a shard was in 
 The simulation lets the lost side acknowledge writes, recovers, and lets it return. It validates each consumer's copy against the root of each batch, and that every shard keeps a prefix of its writes.
 The checker's fault `lost_quorum` loses no write, so every promise must hold across it.
 
+| Run | Result |
+|---|---|
+| 11 simulation tests, 12 seeds each: power losses at successive disk operations, concurrent commands, moves, clock jumps, partial history, damage | All pass |
+| Without the refusal of a stored cursor | 3 of 3 seeds fail |
+| Without the epoch in peer calls | 3 of 3 seeds fail, at the lost nodes that keep running. The overwriting of survivors was seen only in the design's prototype |
+| stress-2 and stress-3, with the command where they mark it | Both pass |
+| 4 of 6 nodes lost, with 512 idle shards and 300,000 records, on 3 cores | All 513 groups restarted in 1.1–1.4 s with equal roots, and were healthy 10.9–11.8 s after the replacements started (3 runs) |
+
+The force replays each shard's unflushed log, so it takes longer on large, busy shards. That was not measured.
+
 ## What remains
 
 - No protocol can stop a lost node that only its own clients reach.

@@ -6,6 +6,8 @@
 // node that forwards it. It carries the node's report up and the changed records down. A node that
 // has tokens and no leader fetches the state from other members.
 //
+// After the loss of a majority, any survivor can fence the lost disks and restart their groups; see recovery.go.
+//
 // A server uses an Agent in this order: NewAgent, Register, start serving gRPC, AwaitIdentity,
 // multiraft.NewHost with WrapMachineFactory, Start, and finally Close before closing the host.
 package placement
