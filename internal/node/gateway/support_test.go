@@ -42,7 +42,7 @@ func TestGateway(t *testing.T) {
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
 		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
-		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges,
+		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges, "ReadsOfThePast": testReadsOfThePast,
 		"PollSkipsStates": testPollSkipsStates, "PollSurvivesLostResponsesAndOtherNodes": testPollSurvivesLostResponsesAndOtherNodes, "PollOverGRPC": testPollOverGRPC,
 		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {

@@ -1,7 +1,10 @@
 package history
 
 import (
+	"flag"
+	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,12 +23,17 @@ func evictFiles(b *testing.B, store *Store) {
 	}
 }
 
-// BenchmarkAgedReads reads a real-size shard that was loaded in random order and has taken an hour of writes.
+var agedHourCount = flag.Int("aged.hours", 1, "hours of writes of BenchmarkAgedReads")
+
+// BenchmarkAgedReads reads a real-size shard that was loaded in random order and has taken hours of writes.
 func BenchmarkAgedReads(b *testing.B) {
 	w := newDatasetWriters(b, newTestEnvironment(b, Config{}, defaultPolicy), 1, dataset.ShardRecordCount, 0)[0]
 	w.loadRecords()
 	from, writes, operations := w.getRoot(0), make([]Write, 1000), make([]dataset.Operation, 0, 1)
-	for range dataset.ShardHourWriteCount / len(writes) {
+	for count := range *agedHourCount * dataset.ShardHourWriteCount / len(writes) {
+		if count == (*agedHourCount-1)*dataset.ShardHourWriteCount/len(writes) {
+			from = w.getRoot(0)
+		}
 		for index := range writes {
 			w.setWrite(&writes[index], w.generator.DrawWrite(&dataset.AgingMix, operations)[0])
 		}
@@ -41,6 +49,39 @@ func BenchmarkAgedReads(b *testing.B) {
 			}
 		}
 	})
+	for name, read := range map[string]func() error{
+		"get-at": func() error {
+			root, err := w.store.FindRootAt(w.random.Uint64N(w.store.view.Load().active.ClockMs))
+			if err == nil {
+				_, _, err = w.store.GetAt(w.key, root)
+			}
+			return err
+		},
+		"key-history": func() error {
+			_, _, err := w.store.ReadKeyChanges(KeyChangesRequest{Key: w.key, MaxVersions: 4096, MaxBytes: 1 << 20})
+			return err
+		},
+	} {
+		for _, isCold := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%s/cold=%t", name, isCold), func(b *testing.B) {
+				var durations []time.Duration
+				for b.Loop() {
+					if isCold {
+						evictFiles(b, w.store)
+					}
+					w.key = w.data.AppendKey(w.key[:0], w.random.Uint32N(dataset.ShardRecordCount))
+					start := time.Now()
+					require.NoError(b, read())
+					durations = append(durations, time.Since(start))
+				}
+				slices.Sort(durations)
+				b.ReportMetric(float64(durations[len(durations)/2]), "ns/op")
+				b.ReportMetric(float64(durations[len(durations)*99/100]), "p99-ns")
+				b.ReportMetric(float64(w.store.Stats().RunCount), "runs")
+				b.ReportMetric(float64(len(w.store.view.Load().getRetainedFiles())), "segments")
+			})
+		}
+	}
 	for _, variant := range []struct {
 		name    string
 		request DiffRequest

@@ -1,0 +1,16 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDelayedReplyKeepsTheBoundsOfAClockThatHasNotJumped(t *testing.T) {
+	var clock peerClock
+	clock.addReading(1005, 0, 10)
+	clock.addReading(1102, 100, 900)
+	require.Equal(t, clockBounds{995, 1002}, clock.clockBounds)
+	clock.addReading(1005, 1000, 1010)
+	require.Equal(t, clockBounds{-5, 5}, clock.clockBounds)
+}
