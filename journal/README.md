@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Storage costs](storage-costs.md): flushes, back-pressure and the sizing coefficients.
 - [The write-ahead log](write-ahead-log.md): one log for all Raft groups of a node.
 - [Idempotency keys](idempotency-keys.md): keeping them at the full write rate.
+- [Erasure](erasure.md): removing deleted values from the files of a quiet node.
 - [Repair](repair.md): finding damage, and healing it from several replicas.
 - [Storage leads](storage-leads.md): suspected faults of storage and replication that were investigated.
 
@@ -21,6 +22,8 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [Replication](replication.md): hundreds of Raft groups on one node.
 - [The shard's state machine](shard-state-machine.md): sessions and the shard clock.
+- [Reads by time](reads-by-time.md): dating writes by a quorum of wall clocks.
+- [Record expiry](record-expiry.md): a sweep with conditional deletes.
 - [Peer transport](peer-transport.md): detecting failed connections.
 - [Raft's observer](raft-observer.md): separating Raft from admission and health.
 - [Leadership](leadership.md): one rule for transfers, and the probe.
