@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -31,6 +32,7 @@ type editor struct {
 	// neighbors has the leaves next to those of deferred that are not loaded, which are read together.
 	neighbors      []nodeLoad
 	hasChangedKeys bool
+	splices        [maxStageLength]splicePriorities // for the edits of a stage
 	rechunker
 }
 
@@ -140,6 +142,7 @@ func (e *editor) editLeaves(root *Node, edits []Edit, paths []Path) error {
 	if err := e.followPaths(root, paths); err != nil {
 		return err
 	}
+	var spliceMask uint64
 	for index := range edits {
 		path := e.steps[index*pathLength:][:pathLength]
 		leaf, err := t.loadLeaf(path)
@@ -148,10 +151,16 @@ func (e *editor) editLeaves(root *Node, edits []Edit, paths []Path) error {
 			return err
 		case paths[index].isFound == edits[index].Delete:
 			prefetchSplice(path)
+			spliceMask |= 1 << index
 		case paths[index].isFound:
 			leaf.node.prefetchValue(leaf.index)
 		}
 	}
+	for ; spliceMask != 0; spliceMask &= spliceMask - 1 {
+		index := bits.TrailingZeros64(spliceMask)
+		e.addSplicePriorities(e.steps[index*pathLength:][:pathLength], &edits[index], &e.splices[index])
+	}
+	e.finishPriorities()
 	for index := len(edits) - 1; index >= 0; index-- {
 		edit, path := &edits[index], e.steps[index*pathLength:][:pathLength]
 		leaf, err := t.loadLeaf(path)
@@ -159,7 +168,7 @@ func (e *editor) editLeaves(root *Node, edits []Edit, paths []Path) error {
 		case err != nil:
 			return err
 		case paths[index].isFound == edit.Delete:
-			e.insertOrDelete(path, edit)
+			e.insertOrDelete(path, edit, e.splices[index])
 		case !edit.Delete && (*leaf.node.getEntryHash(leaf.index) != edit.Value.Hash || leaf.node.getValue(leaf.index) != edit.Value):
 			leaf.node.setValue(leaf.index, &edit.Value)
 			leaf.node.markChanged(leaf.index)
@@ -210,12 +219,9 @@ func (t *Tree) loadLeaf(path []step) (leaf step, err error) {
 	return *last, err
 }
 
-func (e *editor) insertOrDelete(path []step, edit *Edit) {
-	leafEdit := levelEdit{key: edit.Key, value: &edit.Value, isDelete: edit.Delete}
-	if !edit.Delete {
-		leafEdit.priority = computePriority(0, edit.Key)
-	}
-	if e.hasChangedKeys = true; !e.spliceLeaf(path, &leafEdit) {
+func (e *editor) insertOrDelete(path []step, edit *Edit, priorities splicePriorities) {
+	leafEdit := levelEdit{key: edit.Key, value: &edit.Value, priority: priorities.inserted, isDelete: edit.Delete}
+	if e.hasChangedKeys = true; !e.spliceLeaf(path, &leafEdit, priorities.previous) {
 		e.deferred = append(e.deferred, leafEdit)
 		e.prepareNeighbors(path)
 	}

@@ -158,11 +158,12 @@ func (l *loader) verifyHashes(loads []nodeLoad) error {
 	defer clear(messages)
 	for index := range loads {
 		child := loads[index].child
-		messages[index], child.hasKeysHash = child.getKeysMessage(), true
+		child.fillKeysMessage(&messages[index])
+		child.hasKeysHash = true
 	}
 	batchhash.ComputeSums(messages)
 	for index := range loads {
-		messages[index] = loads[index].child.getImageMessage(&l.sums[index])
+		loads[index].child.fillImageMessage(&messages[index], &l.sums[index])
 	}
 	batchhash.ComputeSums(messages)
 	for index := range loads {

@@ -57,10 +57,9 @@ func (n *Node) prefetchKeys() {
 
 // prefetchSplice prefetches what spliceLeaf reads.
 func prefetchSplice(path []step) {
-	leaf := path[len(path)-1]
-	prefetchBytes(leaf.node.getBytes())
-	if len(path) > 1 && leaf.index < boundaryRadius {
-		path[len(path)-2].node.prefetchKeys()
+	prefetchBytes(path[len(path)-1].node.getBytes())
+	if previous, found := findPreviousKey(path); found {
+		previous.node.prefetchKeys()
 	}
 }
 

@@ -13,32 +13,40 @@ func computePriority(level uint8, key []byte) uint32 {
 	return binary.BigEndian.Uint32(sum[:])
 }
 
-// priorityHasher holds the buffers of computePriorities.
+// priorityHasher computes a batch of priorities, which is three times as fast as computePriority.
 type priorityHasher struct {
 	inputs   []byte
-	messages [maxFanout]batchhash.Message
-	sums     [maxFanout][HashSize]byte
+	messages []batchhash.Message
+	sums     [2 * max(maxStageLength, maxFanout)][HashSize]byte
+	targets  []*uint32
+}
+
+// addKey schedules a priority, which the next finishPriorities stores in target.
+func (h *priorityHasher) addKey(level uint8, key []byte, target *uint32) {
+	start := len(h.inputs)
+	h.inputs, h.targets = append(append(h.inputs, level), key...), append(h.targets, target)
+	h.messages = append(h.messages, batchhash.Message{Domain: priorityDomain, Data: h.inputs[start:], Sum: &h.sums[len(h.messages)]})
+}
+
+func (h *priorityHasher) finishPriorities() {
+	batchhash.ComputeSums(h.messages)
+	for index, target := range h.targets {
+		*target = binary.BigEndian.Uint32(h.sums[index][:])
+	}
+	clear(h.targets)
+	h.inputs, h.messages, h.targets = h.inputs[:0], h.messages[:0], h.targets[:0]
 }
 
 // computePriorities returns the priorities of node, which keeps them.
 func (h *priorityHasher) computePriorities(node *Node) []uint32 {
 	priorities := node.getPriorities()
-	if node.hasPriorities {
-		return priorities
+	if !node.hasPriorities {
+		for index := range priorities {
+			h.addKey(node.level, node.getKey(index), &priorities[index])
+		}
+		h.finishPriorities()
+		node.hasPriorities = true
 	}
-	// The level replaces the second byte of each key's length.
-	h.inputs = append(h.inputs[:0], node.getKeys()...)
-	offsets := node.getOffsets()
-	for index := range priorities {
-		input := h.inputs[offsets[index]+keyLengthBytes-1 : offsets[index+1]]
-		input[0] = node.level
-		h.messages[index] = batchhash.Message{Domain: priorityDomain, Data: input, Sum: &h.sums[index]}
-	}
-	batchhash.ComputeSums(h.messages[:len(priorities)])
-	for index := range priorities {
-		priorities[index] = binary.BigEndian.Uint32(h.sums[index][:])
-	}
-	node.hasPriorities = true
 	return priorities
 }
 

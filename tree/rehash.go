@@ -6,10 +6,15 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/batchhash"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
-// maxHashBatch bounds the messages of one call to batchhash.
-const maxHashBatch = 1024
+const (
+	// maxHashBatch bounds the messages of one call to batchhash.
+	maxHashBatch = 512
+	// prefetchDistance is the number of nodes between a prefetch and the use.
+	prefetchDistance = 16
+)
 
 // staleNode is a node whose hash is outdated, and the address of that hash in its parent.
 type staleNode struct {
@@ -19,8 +24,9 @@ type staleNode struct {
 
 // rehasher holds the temporary state of one rehash.
 type rehasher struct {
-	stale    []staleNode // in breadth-first order
-	messages []batchhash.Message
+	stale        []staleNode // in breadth-first order
+	messages     [maxHashBatch]batchhash.Message
+	messageCount int
 }
 
 var rehasherPool = sync.Pool{New: func() any { return new(rehasher) }}
@@ -36,12 +42,15 @@ func (t *Tree) rehashNodes() {
 	levelCount := 0
 	for ; levelStarts[levelCount] < len(r.stale); levelCount++ {
 		levelStarts[levelCount+1] = len(r.stale)
-		for _, stale := range r.stale[levelStarts[levelCount]:] {
+		level := r.stale[levelStarts[levelCount]:]
+		for index, stale := range level {
+			// A large Apply has displaced its first nodes from the CPU cache.
+			prefetch.ReadFrom(level[min(index+prefetchDistance, len(level)-1)].node, childrenBytes/2)
 			if stale.node.staleMask != 0 {
 				r.appendStaleChildren(t, stale.node)
 			}
 			if !stale.node.hasKeysHash {
-				r.addMessage(stale.node.getKeysMessage())
+				stale.node.fillKeysMessage(r.addMessage())
 				stale.node.hasKeysHash = true
 			}
 		}
@@ -49,7 +58,7 @@ func (t *Tree) rehashNodes() {
 	r.hashMessages()
 	for depth := levelCount - 1; depth >= 0; depth-- {
 		for _, stale := range r.stale[levelStarts[depth]:levelStarts[depth+1]] {
-			r.addMessage(stale.node.getImageMessage(stale.hash))
+			stale.node.fillImageMessage(r.addMessage(), stale.hash)
 		}
 		r.hashMessages()
 	}
@@ -68,24 +77,27 @@ func (r *rehasher) appendStaleChildren(t *Tree, node *Node) {
 	node.staleMask = 0
 }
 
-// getKeysMessage returns the message that stores the keys hash in the image.
-func (n *Node) getKeysMessage() batchhash.Message {
-	return batchhash.Message{Domain: keysDomain, Data: n.getKeys(), Sum: (*[HashSize]byte)(n.getImage()[keysHashOffset:])}
+// fillKeysMessage makes message store the keys hash in the image.
+func (n *Node) fillKeysMessage(message *batchhash.Message) {
+	message.Domain, message.Data, message.Sum = keysDomain, n.getKeys(), (*[HashSize]byte)(n.getImage()[keysHashOffset:])
 }
 
-// getImageMessage returns the message that stores the node's hash in sum.
-func (n *Node) getImageMessage(sum *Hash) batchhash.Message {
-	return batchhash.Message{Domain: nodeDomain, Data: n.getImage(), Sum: (*[HashSize]byte)(sum)}
+// fillImageMessage makes message store the node's hash in sum.
+func (n *Node) fillImageMessage(message *batchhash.Message, sum *Hash) {
+	message.Domain, message.Data, message.Sum = nodeDomain, n.getImage(), (*[HashSize]byte)(sum)
 }
 
-func (r *rehasher) addMessage(message batchhash.Message) {
-	if r.messages = append(r.messages, message); len(r.messages) == maxHashBatch {
+// addMessage returns a message to fill. A copy of a finished one would stall on its narrow fields.
+func (r *rehasher) addMessage() *batchhash.Message {
+	if r.messageCount == len(r.messages) {
 		r.hashMessages()
 	}
+	r.messageCount++
+	return &r.messages[r.messageCount-1]
 }
 
 func (r *rehasher) hashMessages() {
-	batchhash.ComputeSums(r.messages)
-	clear(r.messages)
-	r.messages = r.messages[:0]
+	batchhash.ComputeSums(r.messages[:r.messageCount])
+	clear(r.messages[:r.messageCount])
+	r.messageCount = 0
 }

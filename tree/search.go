@@ -50,21 +50,38 @@ func findEqualHeads[T uint32 | uint64](heads []T, head T) (low, high int) {
 // searchHeads returns the range of the entries that key must be compared with. The earlier ones are less than
 // key, and the later ones greater. It reads no key, unless the shared prefix is longer than inlinePrefixBytes.
 func (n *Node) searchHeads(key []byte) (low, high int) {
-	var prefix []byte
+	prefixLength := int(n.prefixLength)
+	if !n.hasShortPrefixOf(key) {
+		if prefix := n.getPrefix(); !bytes.HasPrefix(key, prefix) {
+			if bytes.Compare(key, prefix) < 0 {
+				return 0, 0
+			}
+			return n.getLength(), n.getLength()
+		}
+	}
+	head := computeHead(key, prefixLength)
+	if n.level == 0 {
+		return findEqualHeads(n.getLeafHeads(), truncateHead[uint32](head))
+	}
+	return findEqualHeads(n.getInternalHeads(), head)
+}
+
+// hasShortPrefixOf decides the common case without a branch on the lengths: it is true only if key starts with a prefix of up to 16 bytes.
+func (n *Node) hasShortPrefixOf(key []byte) bool {
+	if len(key) < 16 {
+		return false
+	}
+	prefix := n.getInlinePrefix()
+	first := bits.TrailingZeros64(binary.LittleEndian.Uint64(key) ^ binary.LittleEndian.Uint64(prefix[:]))
+	second := bits.TrailingZeros64(binary.LittleEndian.Uint64(key[8:]) ^ binary.LittleEndian.Uint64(prefix[8:]))
+	return first+second&-(first/64) >= 8*int(n.prefixLength)
+}
+
+func (n *Node) getPrefix() []byte {
 	if n.prefixLength <= inlinePrefixBytes {
-		prefix = n.getInlinePrefix()[:n.prefixLength]
-	} else {
-		prefix = n.getKey(0)[:n.prefixLength]
+		return n.getInlinePrefix()[:n.prefixLength]
 	}
-	switch {
-	case bytes.HasPrefix(key, prefix) && n.level == 0:
-		return findEqualHeads(n.getLeafHeads(), truncateHead[uint32](computeHead(key, len(prefix))))
-	case bytes.HasPrefix(key, prefix):
-		return findEqualHeads(n.getInternalHeads(), computeHead(key, len(prefix)))
-	case bytes.Compare(key, prefix) < 0:
-		return 0, 0
-	}
-	return n.getLength(), n.getLength()
+	return n.getKey(0)[:n.prefixLength]
 }
 
 // searchRange completes searchHeads. It returns the index of the first key that is not less than key, and whether it is equal.

@@ -5,10 +5,23 @@ import (
 	"slices"
 )
 
+// splicePriorities are the priorities that spliceLeaf needs beside those of its leaf: of an inserted key, and of
+// the result of findPreviousKey.
+type splicePriorities struct{ inserted, previous uint32 }
+
+func (e *editor) addSplicePriorities(path []step, edit *Edit, priorities *splicePriorities) {
+	if !edit.Delete {
+		e.addKey(0, edit.Key, &priorities.inserted)
+	}
+	if previous, found := findPreviousKey(path); found {
+		e.addKey(0, previous.node.getKey(previous.index), &priorities.previous)
+	}
+}
+
 // spliceLeaf inserts or deletes a key if that moves no boundary, which it decides without reading
 // another leaf. Otherwise it returns false and changes no entry. path leads from the root to the
 // position of edit.key.
-func (e *editor) spliceLeaf(path []step, edit *levelEdit) bool {
+func (e *editor) spliceLeaf(path []step, edit *levelEdit, previousPriority uint32) bool {
 	leaf, index, ancestors := path[len(path)-1].node, path[len(path)-1].index, path[:len(path)-1]
 	// Only a leaf that ends at a local minimum tells enough about the priorities that follow it.
 	if leaf.count == maxFanout || findBranchDepth(ancestors, +1) < 0 || edit.isDelete && index == leaf.getLength()-1 {
@@ -29,8 +42,7 @@ func (e *editor) spliceLeaf(path []step, edit *levelEdit) bool {
 		return false
 	}
 	// The previous leaf keeps its boundary if its last key is below every entry that it can compare with.
-	if previousKey, found := findPreviousKey(ancestors); found && index < boundaryRadius &&
-		computePriority(0, previousKey) >= min(slices.Min(old[:boundaryRadius]), slices.Min(e.priorities[:boundaryRadius])) {
+	if _, found := findPreviousKey(path); found && previousPriority >= min(slices.Min(old[:boundaryRadius]), slices.Min(e.priorities[:boundaryRadius])) {
 		return false
 	}
 
@@ -43,13 +55,14 @@ func (e *editor) spliceLeaf(path []step, edit *levelEdit) bool {
 	return true
 }
 
-// findPreviousKey returns the last key before the subtree to which ancestors lead.
-func findPreviousKey(ancestors []step) (key []byte, found bool) {
-	depth := findBranchDepth(ancestors, -1)
-	if depth < 0 {
-		return nil, false
+// findPreviousKey returns the entry of an ancestor that has the last key of the previous leaf, if the position
+// at the end of path can affect that boundary.
+func findPreviousKey(path []step) (previous step, found bool) {
+	depth := findBranchDepth(path[:len(path)-1], -1)
+	if depth < 0 || path[len(path)-1].index >= boundaryRadius {
+		return previous, false
 	}
-	return ancestors[depth].node.getKey(ancestors[depth].index - 1), true
+	return step{path[depth].node, path[depth].index - 1}, true
 }
 
 // rewriteLeaf returns a copy of leaf with edit applied at index.

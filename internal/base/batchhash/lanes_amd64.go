@@ -66,6 +66,7 @@ type scheduler struct {
 	groupStarts      []int32 // indexes in order
 	ungrouped        []Message
 	buffers          pairBuffers
+	unusedSum        [sha256.Size]byte // of the lanes without a message
 }
 
 var schedulerPool = sync.Pool{New: func() any { return new(scheduler) }}
@@ -104,13 +105,13 @@ func (s *scheduler) computeSumsInLanes(messages []Message, minLaneCount int) {
 	s.sortMessages(messages)
 	s.selectGroups(messages, minLaneCount)
 	var groups [2]laneGroup
-	var unusedSum [sha256.Size]byte
+	unused := Message{Data: s.unusedSum[:0], Sum: &s.unusedSum}
 	fillGroup := func(index int) {
 		group, order := &groups[index%2], s.order[s.groupStarts[index]:]
 		for lane := range laneCount {
-			message := Message{Data: unusedSum[:0], Sum: &unusedSum}
+			message := &unused
 			if lane < len(order) {
-				message = messages[order[lane]]
+				message = &messages[order[lane]]
 			}
 			length := uint32(len(message.Data))
 			group.data[lane], group.sums[lane] = unsafe.SliceData(message.Data), message.Sum
