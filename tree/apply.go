@@ -51,14 +51,14 @@ func (t *Tree) Apply(edits []Edit) error {
 			return fmt.Errorf("edit %d: %w", index, err)
 		}
 	}
-	e := editorPool.Get().(*editor)
+	e, previousBytes := editorPool.Get().(*editor), t.MemoryBytes()
 	e.tree = t
 	if err := e.applyEdits(edits); err != nil {
 		return t.discardContents(err)
 	}
 	if e.hasChangedKeys {
 		t.keysVersion++
-		t.compactArena()
+		t.compactArena(t.MemoryBytes() - previousBytes)
 	}
 	e.releaseToPool()
 	return nil

@@ -38,7 +38,7 @@ func (t *Tree) Evict(targetBytes int, writer NodeWriter) error {
 			t.evictionKey = t.evictionKey[:0]
 		}
 	}
-	t.compactArena()
+	t.compactArena(0)
 	return nil
 }
 

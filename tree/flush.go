@@ -19,7 +19,6 @@ func (t *Tree) Flush(writer NodeWriter) (Ref, error) {
 	if err := f.flushSubtree(t.getRootEntry()); err != nil {
 		return Ref{}, t.discardContents(err)
 	}
-	t.compactArena()
 	return t.anchor.getRef(0), nil
 }
 
@@ -40,9 +39,7 @@ func (t *Tree) FlushPart(writer NodeWriter, startKey []byte, byteCount int) (nex
 	if err != nil {
 		return nil, t.discardContents(err)
 	}
-	nextKey = slices.Clip(bytes.Clone(nextKey))
-	t.compactArena()
-	return nextKey, nil
+	return slices.Clip(bytes.Clone(nextKey)), nil
 }
 
 type flusher struct {

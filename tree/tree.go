@@ -15,7 +15,7 @@ const MaxMemoryBytes = arena.MaxBytes
 // If Apply fails to read a node or Flush or Evict fails to write one, the Tree discards its contents: Root
 // returns the zero Hash and the other methods return that error. Open the last flushed Ref to recover.
 type Tree struct {
-	// arena holds the loaded nodes. Apply, Evict, Flush and FlushPart may move them before they return.
+	// arena holds the loaded nodes. Apply and Evict may move them before they return.
 	arena arena.Arena
 	// anchor is a node outside the tree and the arena whose only entry is the root, so the root has a parent too.
 	anchor *Node
@@ -151,8 +151,10 @@ func (t *Tree) markModified(path []step) {
 }
 
 // compactArena returns the memory of freed nodes, if they have become many. It invalidates every pointer to a node.
-func (t *Tree) compactArena() {
-	if t.arena.IsFragmented() {
+// grownBytes is the growth of the last edits: a tree that is being loaded reuses several times that with its next ones.
+func (t *Tree) compactArena(grownBytes int) {
+	const expectedBatchCount, maxExpectedBytes = 8, 1 << 20
+	if t.arena.IsFragmented(min(expectedBatchCount*max(grownBytes, 0), maxExpectedBytes)) {
 		t.arena.RetireSparseSlabs()
 		t.moveDescendants(t.anchor)
 	}

@@ -186,9 +186,9 @@ func (a *Arena) releaseSlabIfUnused(index int) {
 	}
 }
 
-// IsFragmented reports whether a compaction is due.
-func (a *Arena) IsFragmented() bool {
-	return a.reservedBytes-a.tailBytes-a.usedBytes > minFragmentedBytes+a.usedBytes/fragmentationDivisor
+// IsFragmented reports whether a compaction is due, if expectedBytes of the free blocks will soon be reused.
+func (a *Arena) IsFragmented(expectedBytes int) bool {
+	return a.reservedBytes-a.tailBytes-a.usedBytes-expectedBytes > minFragmentedBytes+a.usedBytes/fragmentationDivisor
 }
 
 // RetireSparseSlabs starts a compaction, which takes a bounded part of the arena. The caller then moves each block for

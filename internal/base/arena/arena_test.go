@@ -77,7 +77,7 @@ func TestMemoryFollowsUseWhileBlockSizesChange(t *testing.T) {
 				m.freeBlock(m.allocations[index])
 				m.allocations[index], m.allocations = m.allocations[count-1], m.allocations[:count-1]
 			}
-			if m.arena.IsFragmented() {
+			if m.arena.IsFragmented(0) {
 				m.compact()
 			}
 		}
