@@ -20,12 +20,22 @@ const (
 	maxBlockCount = 35
 	// overheadBytes counts the domain, the padding marker and the length.
 	overheadBytes = 1 + 1 + 8
-	// A group takes as long as its longest message. These are the least numbers of lanes, on average
-	// over that time, with which it beats the pairs and crypto/sha256.
-	minLanesAgainstPairs, minLanesAgainstSerial = 11, 2
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+
+// A group takes as long as its longest message. minBusyLanes is the least number of lanes, on average over
+// that time, with which it beats computeSumsWithoutLanes.
+var minBusyLanes = func() int {
+	const intelVendorID = 'G' | 'e'<<8 | 'n'<<16 | 'u'<<24
+	switch {
+	case !hasSHAExtensions:
+		return 2
+	case readCPUID(0) == intelVendorID:
+		return 8
+	}
+	return 14 // On AMD's processors the SHA extensions are almost as fast as 16 lanes.
+}()
 
 var initialState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
 
@@ -65,7 +75,6 @@ type scheduler struct {
 	order, blockSums []int32
 	groupStarts      []int32 // indexes in order
 	ungrouped        []Message
-	buffers          pairBuffers
 	unusedSum        [sha256.Size]byte // of the lanes without a message
 }
 
@@ -73,24 +82,18 @@ var schedulerPool = sync.Pool{New: func() any { return new(scheduler) }}
 
 // ComputeSums sets the Sum of every message.
 func ComputeSums(messages []Message) {
-	if len(messages) == 0 {
+	if !hasAVX512 || len(messages) < minBusyLanes {
+		computeSumsWithoutLanes(messages)
 		return
 	}
-	s, minLaneCount := schedulerPool.Get().(*scheduler), minLanesAgainstSerial
-	if hasSHAExtensions {
-		minLaneCount = minLanesAgainstPairs
-	}
-	if hasAVX512 && len(messages) >= minLaneCount {
-		s.computeSumsInLanes(messages, minLaneCount)
-	} else {
-		s.computeSumsWithoutLanes(messages)
-	}
+	s := schedulerPool.Get().(*scheduler)
+	s.computeSumsInLanes(messages, minBusyLanes)
 	schedulerPool.Put(s)
 }
 
-func (s *scheduler) computeSumsWithoutLanes(messages []Message) {
+func computeSumsWithoutLanes(messages []Message) {
 	if hasSHAExtensions {
-		computeSumsInPairs(messages, &s.buffers)
+		computeSumsInPairs(messages)
 	} else {
 		computeSumsSerially(messages)
 	}
@@ -124,7 +127,7 @@ func (s *scheduler) computeSumsInLanes(messages []Message, minLaneCount int) {
 			prefetch.ReadSlice(messages[index].Data)
 		}
 	}
-	s.computeSumsWithoutLanes(s.ungrouped)
+	computeSumsWithoutLanes(s.ungrouped)
 	clear(s.ungrouped)
 	for index, start := range s.groupStarts {
 		next := min(index+1, len(s.groupStarts)-1)

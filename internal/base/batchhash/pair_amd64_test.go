@@ -4,8 +4,7 @@ package batchhash
 
 func init() {
 	if hasSHAExtensions {
-		buffers := new(pairBuffers)
-		implementations["pairs"] = func(messages []Message) { computeSumsInPairs(messages, buffers) }
+		implementations["pairs"] = computeSumsInPairs
 	}
 	if hasAVX512 {
 		s := new(scheduler)
