@@ -17,7 +17,7 @@ func readCPUID(leaf uint32) uint32
 // the 16 bytes from index n + 1 on are the shuffle that corrects that, and the padding of the message.
 type pairTables struct {
 	shifts, padding [128]byte
-	zeros, reversal [16]byte
+	reversal        [16]byte
 	initialState    [8]uint32 // in the word order of the SHA extensions
 }
 

@@ -45,12 +45,13 @@
 	VPOR    (pairTables_padding+1)(R15)(AX*1), words, words; \
 	VPSHUFB X14, words, words
 
+// DI points to the zeros at the start of the padding table.
 #define LOAD_BLOCK(slot, address, excess, leastShift, w0, w1, w2, w3) \
 	LOAD_CHUNK(0, address, excess, leastShift, w0); \
 	LOAD_CHUNK(16, address, excess, R14, w1);       \
 	LOAD_CHUNK(32, address, excess, R14, w2);       \
 	LOAD_CHUNK(48, address, excess, R14, w3);       \
-	LEAQ    pairTables_zeros(R15), DI;              \
+	LEAQ    pairTables_padding(R15), DI;            \
 	LEAQ    (slot+DOMAIN_WORDS)(SP), AX;            \
 	TESTQ   leastShift, leastShift;                 \
 	CMOVQEQ DI, AX;                                 \
