@@ -2,4 +2,4 @@
 
 package directio
 
-func enableDirectReads(uintptr) bool { return false }
+func setDirectIO(uintptr, bool) bool { return false }

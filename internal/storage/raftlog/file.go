@@ -9,7 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/directio"
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 )
 
 const (
@@ -27,15 +29,20 @@ const (
 	// under heavy load, where that would double the disk traffic; they get the same
 	// benefit when they are recycled.
 	maxPrewriteBytes = 4 << 20
+	// A file above Config.MaxFileBytes/directFileDivisor is written without the page cache. A fresh page costs more than
+	// the write, and nothing reads a busy log unless a replica lags or restarts.
+	directFileDivisor = 16
 )
 
 // logFile is an open file of the log. It is immutable once it is in Log.files, except that replaceFile changes
 // handle while it holds maintenanceMutex, syncMutex and readMutex.
 type logFile struct {
-	handle  vfs.File
-	lineage uint64 // random; chosen when the log is created
-	number  uint64
-	salt    uint64
+	handle vfs.File
+	// appender, unless nil, writes the frames. syncMutex guards it.
+	appender *directio.Appender
+	lineage  uint64 // random; chosen when the log is created
+	number   uint64
+	salt     uint64
 	// capacity is the offset at which the file should be sealed.
 	capacity int64
 	// startPosition is the log position of the first frame. Positions count the
@@ -67,9 +74,10 @@ func (log *Log) createFile(freePath string, lineage, number uint64, capacity int
 	if err != nil {
 		return nil, err
 	}
+	file := &logFile{handle: handle, lineage: lineage, number: number, salt: generateRandomUint64(), capacity: capacity}
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, handle.Close())
+			err = errors.Join(err, file.close())
 		}
 	}()
 	info, err := handle.Stat()
@@ -87,18 +95,48 @@ func (log *Log) createFile(freePath string, lineage, number uint64, capacity int
 			size += int64(count)
 		}
 	}
-	file := &logFile{handle: handle, lineage: lineage, number: number, salt: generateRandomUint64(), capacity: capacity}
 	header := make([]byte, fileHeaderBytes)
 	putFields(header, fileMagic, formatVersion, lineage, number, file.salt, uint64(capacity))
 	putTrailingChecksum(header)
 	if err := writeDurably(handle, header, 0); err != nil {
 		return nil, err
 	}
+	if capacity > log.config.MaxFileBytes/directFileDivisor {
+		directHandle, err := log.config.FS.OpenReadWrite(freePath, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, err
+		}
+		file.appender = directio.NewAppender(directHandle, header)
+	}
 	if err := log.config.FS.Rename(freePath, log.getPath(number, logSuffix)); err != nil {
 		return nil, err
 	}
 	return file, fsync.SyncDirectory(log.config.FS, log.config.Directory)
 }
+
+// appendDurably writes a frame at the end of the file's frames, which is at offset.
+func (file *logFile) appendDurably(frame []byte, offset int64, buffer *directio.Buffer) error {
+	if file.appender == nil {
+		return writeDurably(file.handle, frame, offset)
+	}
+	invariants.Assertf(file.appender.GetEndOffset() == offset, "a frame does not follow its predecessor")
+	if err := file.appender.Append(frame, buffer); err != nil {
+		return err
+	}
+	return file.appender.SyncData()
+}
+
+// closeAppender leaves any further frames to handle.
+func (file *logFile) closeAppender() error {
+	appender := file.appender
+	if appender == nil {
+		return nil
+	}
+	file.appender = nil
+	return appender.Close()
+}
+
+func (file *logFile) close() error { return errors.Join(file.closeAppender(), file.handle.Close()) }
 
 // decodeHeader fills in the file's identity from the start of data.
 func (file *logFile) decodeHeader(data []byte) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/directio"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
@@ -44,6 +45,7 @@ type Log struct {
 	// isMarkerSuspended is true while a later run could not find the marker to erase it.
 	isMarkerSuspended bool
 	markerBuffer      [markerBytes]byte
+	directBuffer      directio.Buffer
 	idleFrame         pendingFrame // storage for the next pending frame
 
 	// markerRecordMutex serialises the writes of markerRecord.
@@ -299,7 +301,7 @@ func (log *Log) closeFiles() error {
 
 	var err error
 	for _, file := range files {
-		err = errors.Join(err, file.handle.Close())
+		err = errors.Join(err, file.close())
 	}
 	if log.marker != nil {
 		err = errors.Join(err, log.marker.Close())

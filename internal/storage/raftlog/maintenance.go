@@ -19,7 +19,8 @@ const (
 	// targetFramesPerFile sizes files by load, without a clock: frames grow with
 	// the write rate.
 	targetFramesPerFile = 2048
-	maxFreeFileCount    = 8
+	// The files that wait to be recycled take no more space than maxFreeFileCount of the largest size.
+	maxFreeFileCount = 8
 	// maxRewriteBytes bounds the entries copied forward to release one file. The
 	// copy delays the batches in its frame, so the larger bound applies only once the
 	// log exceeds overdueRetentionFactor times Config.RetentionBytes, as during a slow
@@ -200,7 +201,10 @@ func (log *Log) releaseFile(file *logFile) error {
 	if err := errors.Join(err, file.handle.Close(), log.removeIndex(file.number)); err != nil {
 		return err
 	}
-	if len(log.freeFiles) < maxFreeFileCount && !file.isRetired {
+	// A busy log releases files in bursts, and a new file costs a journal commit in each fsync.
+	count := int64(len(log.freeFiles))
+	hasSpace := count < maxFreeFileCount || info.Size() > maxPrewriteBytes && (count+1)*info.Size() <= maxFreeFileCount*log.config.MaxFileBytes
+	if hasSpace && !file.isRetired {
 		err = fs.Rename(path, log.getPath(file.number, freeSuffix))
 		if err == nil {
 			log.freeFiles = append(log.freeFiles, freeFile{file.number, info.Size()})

@@ -105,7 +105,7 @@ func (log *Log) replaceFile(file *logFile) error {
 	formerHandle := file.handle
 	file.handle = replacement
 	log.readMutex.Unlock()
-	err = errors.Join(filesystem.Rename(replacementPath, log.getPath(file.number, logSuffix)), fsync.SyncDirectory(filesystem, log.config.Directory), formerHandle.Close())
+	err = errors.Join(filesystem.Rename(replacementPath, log.getPath(file.number, logSuffix)), fsync.SyncDirectory(filesystem, log.config.Directory), formerHandle.Close(), file.closeAppender())
 	if err != nil {
 		return log.recordFailure(fmt.Errorf("replace log file %d: %w", file.number, err))
 	}

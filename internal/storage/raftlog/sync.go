@@ -118,12 +118,16 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 	start := time.Now()
 	// The planted bug syncs a sealing frame. Its loss would show as damage, and stop the shards before a client can read them.
 	if failpoint.IsActive("acknowledge_before_fsync") && !sealed {
+		_ = file.closeAppender()
 		_, _ = file.handle.WriteAt(frame.buffer, offset)
 		defer func() { go func() { _ = file.handle.SyncData() }() }()
-	} else if err := writeDurably(file.handle, frame.buffer, offset); err != nil {
+	} else if err := file.appendDurably(frame.buffer, offset, &log.directBuffer); err != nil {
 		return fmt.Errorf("write %d bytes to %s at offset %d: %w", len(frame.buffer), log.getPath(file.number, logSuffix), offset, err)
 	}
 	duration := time.Since(start)
+	if sealed {
+		_ = file.closeAppender() // Everything is synced.
+	}
 	log.lastFrame = frameIdentity{lineage: file.lineage, fileNumber: file.number, offset: offset, header: header}
 	if err := log.writeMarker(); err != nil {
 		return err
