@@ -42,7 +42,7 @@ func (h *Host) InitializeLog() error {
 func (h *Host) appendNodeRecord(onDurable func()) {
 	var batch raftlog.Batch
 	batch.SetNodeMetadata(h.record.encode())
-	h.appendToLog(&batch, 0, onDurable)
+	h.appendToLog(&batch, onDurable)
 }
 
 func (h *Host) bootstrapGroups(groups map[GroupID][]NodeID, onFinished func()) {

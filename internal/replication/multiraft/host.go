@@ -23,7 +23,7 @@ import (
 
 const (
 	defaultMaxLogBytes = 4 << 30
-	maxWorkerCount     = 4
+	maxWorkerCount     = 8
 	coresPerWorker     = 4
 )
 
@@ -265,8 +265,8 @@ func (h *Host) convertTimestamp(t timestamp) time.Time {
 }
 
 // appendToLog calls onDurable after the batch is durable, or else fails the host.
-func (h *Host) appendToLog(batch *raftlog.Batch, syncDelay time.Duration, onDurable func()) {
-	h.config.Log.AppendWithDelay(batch, syncDelay, func(err error) {
+func (h *Host) appendToLog(batch *raftlog.Batch, onDurable func()) {
+	h.config.Log.Append(batch, func(err error) {
 		if err != nil {
 			h.fail(fmt.Errorf("write-ahead log: %w", err))
 			return

@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"time"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
@@ -104,33 +102,18 @@ func (r *replica) finishWrite(write *pendingWrite) {
 	r.startNodeIfPossible()
 }
 
-// syncGatherDivisor gives the part of a batch window in which the entries of all leaders are expected.
-const syncGatherDivisor = 8
-
-// getSyncDelay lets the entries of one round share an fsync. All nodes propose at the same instant, and
-// without the delay those of the peers would first wait for the fsync of this node's own.
-func (w *worker) getSyncDelay() time.Duration {
-	if w.now >= w.batchingUntil || !w.isBatching() {
-		return 0
-	}
-	window := timestamp(w.batchWindow.Load())
-	return time.Duration(max(window/syncGatherDivisor-w.host.getTimestamp()%window, 0))
-}
-
 func (w *worker) appendBatch() {
 	if w.batch.IsEmpty() && len(w.writes) == 0 {
 		return
 	}
-	syncDelay := w.getSyncDelay()
-	startedAt := w.now + timestamp(syncDelay)
-	writes, operation := w.writes, w.beginOperation(observer.LogStage, w.now)
+	writes, startedAt, operation := w.writes, w.now, w.beginOperation(observer.LogStage, w.now)
 	w.writes = make([]*pendingWrite, 0, len(writes))
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
-	w.host.appendToLog(&w.batch, syncDelay, func() {
+	w.host.appendToLog(&w.batch, func() {
 		w.endOperation(operation)
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
-			w.observeStage(observer.LogStage, &w.logBaseline, min(startedAt, w.now), w.now)
+			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)
 			for _, write := range writes {
 				write.replica.finishWrite(write)
 				*write = pendingWrite{}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,9 +23,7 @@ type Log struct {
 	diskState     DiskState
 	directoryLock io.Closer
 
-	syncSignal chan struct{}
-	// syncTimer runs while pending.hasTimer.
-	syncTimer         *time.Timer
+	syncSignal        chan struct{}
 	maintenanceSignal chan struct{}
 	stopSignal        chan struct{}
 	workers           sync.WaitGroup
@@ -122,11 +119,7 @@ func (log *Log) GetNodeMetadata() []byte {
 //
 // A batch that violates a precondition of its methods fails the log. The caller
 // bounds the bytes in flight, through Raft's flow control and Stats.PendingBytes.
-func (log *Log) Append(batch *Batch, done func(error)) { log.AppendWithDelay(batch, 0, done) }
-
-// AppendWithDelay is Append for a caller that expects further batches within delay. The fsync
-// starts after the delay of the first batch that waits for it, or with a batch that has none.
-func (log *Log) AppendWithDelay(batch *Batch, delay time.Duration, done func(error)) {
+func (log *Log) Append(batch *Batch, done func(error)) {
 	log.mutex.Lock()
 	closed := log.closed
 	if !closed {
@@ -136,12 +129,6 @@ func (log *Log) AppendWithDelay(batch *Batch, delay time.Duration, done func(err
 		}
 	}
 	needsSync := done != nil || len(log.pending.buffer) > maxDeferredBytes
-	if needsSync && delay > 0 && !closed {
-		if !log.pending.hasTimer {
-			log.syncTimer.Reset(delay)
-		}
-		log.pending.hasTimer, needsSync = true, false
-	}
 	log.mutex.Unlock()
 	batch.clearRecords()
 
@@ -309,12 +296,10 @@ func (log *Log) closeFiles() error {
 	return errors.Join(err, log.directoryLock.Close())
 }
 
-// runWorker calls work after each signal or timeout, until Close.
-func (log *Log) runWorker(signal chan struct{}, timeout <-chan time.Time, work func()) {
+// runWorker calls work after each signal, until Close.
+func (log *Log) runWorker(signal chan struct{}, work func()) {
 	for {
 		select {
-		case <-timeout:
-			work()
 		case <-signal:
 			work()
 		case <-log.stopSignal:

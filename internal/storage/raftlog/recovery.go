@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,9 +27,7 @@ func Open(config Config) (*Log, error) {
 		syncSignal:        make(chan struct{}, 1),
 		maintenanceSignal: make(chan struct{}, 1),
 		stopSignal:        make(chan struct{}),
-		syncTimer:         time.NewTimer(0),
 	}
-	log.syncTimer.Stop()
 	err := fsync.CreateDirectory(log.config.FS, config.Directory)
 	if err == nil {
 		log.directoryLock, err = log.config.FS.Lock(log.config.FS.PathJoin(config.Directory, "LOCK"))
@@ -52,8 +49,8 @@ func Open(config Config) (*Log, error) {
 	}
 	if !config.ManualSync {
 		// syncPending reports its error through the callbacks.
-		log.workers.Go(func() { log.runWorker(log.syncSignal, log.syncTimer.C, func() { _ = log.syncPending() }) })
-		log.workers.Go(func() { log.runWorker(log.maintenanceSignal, nil, log.maintainFiles) })
+		log.workers.Go(func() { log.runWorker(log.syncSignal, func() { _ = log.syncPending() }) })
+		log.workers.Go(func() { log.runWorker(log.maintenanceSignal, log.maintainFiles) })
 	}
 	return log, nil
 }

@@ -21,7 +21,6 @@ type pendingFrame struct {
 	// buffer is empty, or holds space for the frame header and then the records.
 	buffer    []byte
 	callbacks []func(error)
-	hasTimer  bool
 }
 
 func (frame *pendingFrame) getEndPosition() int64 { return frame.position + int64(len(frame.buffer)) }
@@ -39,9 +38,6 @@ func (log *Log) syncPendingLocked() error {
 	log.mutex.Lock()
 	log.appendStructureChecksumLocked()
 	frame, err := log.pending, log.failure
-	if frame.hasTimer {
-		log.syncTimer.Stop()
-	}
 	log.pending = log.idleFrame
 	log.pending.position = frame.getEndPosition()
 	needsWrite := err == nil && len(frame.buffer) > 0
