@@ -94,6 +94,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The write path](write-path.md): the cost of a write in a replica.
 - [Frames beside gRPC](frames.md): the cost of a message, and polling.
 - [From the client to the log](cost-per-write.md): packed writes, sessions, the load generator, and unknown outcomes in an overload.
+- [A fast path beside Raft](raft-fast-path.md): the cost of an entry, direct log writes, and the gap after a kill.
 - [Write rounds](write-rounds.md): the fixed costs of each batch.
 - [Write latency](write-latency.md): the tail at peak load.
 - [Garbage collection](garbage-collection.md): what a collection marks, and the rest of that tail.
