@@ -160,10 +160,7 @@ func (f *fixture) newGRPCRequest(method string, request rpc.Encodable, minBytes 
 		}
 		_ = stream.SendMsg(encoded) // RecvMsg returns the error.
 		for byteCount := 0; err == nil && byteCount < minBytes; {
-			var response rpc.Borrowed
-			err = stream.RecvMsg(&response)
-			byteCount += len(response.Data)
-			response.Release()
+			err = stream.RecvMsg(func(response []byte) error { byteCount += len(response); return nil })
 		}
 		return err
 	}

@@ -255,12 +255,12 @@ type replyDropper struct {
 
 func (d replyDropper) RecvMsg(message any) error {
 	if handler, isHandler := message.(rpc.MessageHandler); isHandler {
-		return d.ClientStream.RecvMsg(rpc.MessageHandler(func(encoded []byte) error {
+		return d.ClientStream.RecvMsg(func(encoded []byte) error {
 			if d.isDropping.Load() {
 				return nil
 			}
 			return handler(encoded)
-		}))
+		})
 	}
 	for {
 		if err := d.ClientStream.RecvMsg(message); err != nil || !d.isDropping.Load() {

@@ -168,6 +168,15 @@ func (n *node) dial(t *testing.T, sender credential) *grpc.ClientConn {
 	if sender.token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(sender.token)))
 	}
+	return n.dialWithOptions(t, options)
+}
+
+// dialFramed is dial for streams that use frames, as the Go client's do.
+func (n *node) dialFramed(t *testing.T, sender credential) *grpc.ClientConn {
+	return n.dialWithOptions(t, rpc.NewFramedDialOptions(rpc.WithCredentials(credentials.NewTLS(sender.loadTLS(t))), grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(sender.token))))
+}
+
+func (n *node) dialWithOptions(t *testing.T, options []grpc.DialOption) *grpc.ClientConn {
 	connection, err := grpc.NewClient("passthrough:///"+n.GRPCAddress, options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })

@@ -495,15 +495,17 @@ func (f *rightsFixture) testRevocation(t *testing.T) {
 	ctx, sender, target := newContext(t), f.createToken(t, "temporary", "read"), f.nodes[1]
 	connection := target.dial(t, sender)
 	methods := listMethods(t, connection)
-	streams := map[string]grpc.ClientStream{}
+	streams := map[grpc.ClientStream]string{}
 	for method, request := range map[string]proto.Message{
 		v1.Store_Watch_FullMethodName: &v1.WatchRequest{}, v1.Store_Follow_FullMethodName: &v1.FollowRequest{},
 		v1.Replica_WatchFrames_FullMethodName: &v1.WatchFramesRequest{}, v1.Replica_Exchange_FullMethodName: &v1.Requests{Roots: []*v1.RootRead{{Id: 1}}},
 	} {
-		stream, err := f.openStream(ctx, connection, method, request)
-		require.NoError(t, err)
-		require.NoError(t, stream.RecvMsg(newMessage(t, methods[method].Output())))
-		streams[method] = stream
+		for _, current := range []*grpc.ClientConn{connection, target.dialFramed(t, sender)} {
+			stream, err := f.openStream(ctx, current, method, request)
+			require.NoError(t, err)
+			require.NoError(t, stream.RecvMsg(newMessage(t, methods[method].Output())))
+			streams[stream] = method
+		}
 	}
 	bodies := map[string]io.Reader{}
 	for _, path := range []string{"/v1/watch", "/v1/follow"} {
@@ -522,7 +524,7 @@ func (f *rightsFixture) testRevocation(t *testing.T) {
 	<-isFollowing
 
 	f.runAsAdmin(t, "token", "revoke", "temporary", "--force")
-	for method, stream := range streams {
+	for stream, method := range streams {
 		var err error
 		for err == nil {
 			err = stream.RecvMsg(newMessage(t, methods[method].Output()))

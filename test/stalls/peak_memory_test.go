@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -33,25 +34,40 @@ const maxExecutableBytes = 64 << 20
 
 // encodeIncompleteGRPCMessage returns what a gRPC client of method has sent just before the end of a message of 1 MiB.
 func (f *fixture) encodeIncompleteGRPCMessage(t *testing.T, method string) []byte {
-	topology, err := rootdiffv1.NewReplicaClient(f.dialGRPC(t)).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
-	require.NoError(t, err)
-	var headers bytes.Buffer
-	encoder := hpack.NewEncoder(&headers)
-	for _, field := range [][2]string{
-		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", method}, {"content-type", "application/grpc"},
-		{wire.ClusterIDHeader, hex.EncodeToString(topology.ClusterId)},
-	} {
-		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
-	}
-	output := bytes.NewBufferString(http2.ClientPreface)
-	framer := http2.NewFramer(output, nil)
-	require.NoError(t, framer.WriteSettings())
-	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+	output, framer := f.encodeStreamStart(t, method, nil)
 	require.NoError(t, framer.WriteData(1, false, binary.BigEndian.AppendUint32([]byte{0}, wire.MaxValueBytes+1)))
 	for range wire.MaxValueBytes >> 14 {
 		require.NoError(t, framer.WriteData(1, false, make([]byte, 1<<14)))
 	}
 	return output.Bytes()
+}
+
+// encodeIncompleteFramedMessage returns what a Go client has sent of a message of 1 MiB before it waits for credit.
+func (f *fixture) encodeIncompleteFramedMessage(t *testing.T, method string) []byte {
+	const announcementID, typeOpen, typeData, channelID = 0xf7d1, 0xf0, 0xf2, 7
+	output, framer := f.encodeStreamStart(t, method, []http2.Setting{{ID: announcementID, Val: 1}}, [2]string{"rootdiff-channel", strconv.Itoa(channelID)})
+	require.NoError(t, framer.WriteData(1, true, nil))
+	require.NoError(t, framer.WriteRawFrame(typeOpen, 0, channelID, binary.BigEndian.AppendUint32(nil, 1<<20)))
+	require.NoError(t, framer.WriteRawFrame(typeData, 0, channelID, append(binary.BigEndian.AppendUint32(nil, wire.MaxValueBytes), make([]byte, 4000)...)))
+	return output.Bytes()
+}
+
+func (f *fixture) encodeStreamStart(t *testing.T, method string, settings []http2.Setting, extraFields ...[2]string) (*bytes.Buffer, *http2.Framer) {
+	topology, err := rootdiffv1.NewReplicaClient(f.dialGRPC(t)).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
+	require.NoError(t, err)
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for _, field := range append([][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", method}, {"content-type", "application/grpc"},
+		{wire.ClusterIDHeader, hex.EncodeToString(topology.ClusterId)},
+	}, extraFields...) {
+		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	output := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(output, nil)
+	require.NoError(t, framer.WriteSettings(settings...))
+	require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: headers.Bytes(), EndHeaders: true}))
+	return output, framer
 }
 
 // sendAndStall sends request on count connections, and keeps them open and unread until ctx ends.
@@ -124,11 +140,14 @@ func TestSlowClientsKeepTheNodeWithinItsMemoryLimit(t *testing.T) {
 
 func TestStalledStreamUploadsAreEvictedAndAnIdleStreamIsNot(t *testing.T) {
 	for _, method := range []string{rootdiffv1.Replica_Exchange_FullMethodName, rootdiffv1.Push_PushChanges_FullMethodName} {
-		t.Run(path.Base(method), func(t *testing.T) { testStalledStreamUploads(t, method) })
+		t.Run(path.Base(method), func(t *testing.T) { testStalledStreamUploads(t, method, (*fixture).encodeIncompleteGRPCMessage) })
 	}
+	t.Run("Frames", func(t *testing.T) {
+		testStalledStreamUploads(t, rootdiffv1.Replica_Exchange_FullMethodName, (*fixture).encodeIncompleteFramedMessage)
+	})
 }
 
-func testStalledStreamUploads(t *testing.T, method string) {
+func testStalledStreamUploads(t *testing.T, method string, encodeRequest func(*fixture, *testing.T, string) []byte) {
 	f := newFixture(t)
 	connection := f.dialGRPC(t)
 	topology, err := rootdiffv1.NewReplicaClient(connection).GetTopology(t.Context(), &rootdiffv1.GetTopologyRequest{})
@@ -145,7 +164,7 @@ func testStalledStreamUploads(t *testing.T, method string) {
 	requireResponse(wire.MaxValueBytes)
 
 	ctx, disconnect := context.WithCancel(t.Context())
-	request := f.encodeIncompleteGRPCMessage(t, method)
+	request := encodeRequest(f, t, method)
 	defer sendAndStall(ctx, t, f.node.GRPCAddress, request, connectionCount)()
 	defer disconnect()
 	require.EventuallyWithT(t, func(t *assert.CollectT) {

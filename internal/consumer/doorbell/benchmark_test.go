@@ -61,25 +61,25 @@ func BenchmarkFanOut(b *testing.B) {
 	var receivers sync.WaitGroup
 	delays := make([][]time.Duration, subscriberCount)
 	for index := range subscriberCount {
-		connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), rpc.NewDialOptions()...)
+		connection, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), rpc.NewFramedDialOptions()...)
 		require.NoError(b, err)
 		defer connection.Close()
 		stream, err := rootdiffv1.NewReplicaClient(connection).WatchFrames(ctx, &rootdiffv1.WatchFramesRequest{})
 		require.NoError(b, err)
 		receivers.Go(func() {
 			var previous wire.Doorbell
-			var received rpc.Borrowed
 			var frame rootdiffv1.Frame
-			for stream.RecvMsg(&received) == nil && frame.UnmarshalVTUnsafe(received.Data) == nil {
+			_ = rpc.ReceiveEach(stream, func(message []byte) error {
+				frame.Reset()
+				err := frame.UnmarshalVTUnsafe(message)
 				if len(frame.Doorbells) == shardCount*wire.DoorbellBytes {
 					if isMeasuring.Load() {
 						delays[index] = append(delays[index], time.Since(origin)-time.Duration(previous.Root.Generation)-publishInterval)
 					}
 					previous.Decode(frame.Doorbells)
 				}
-				frame.Reset()
-				received.Release()
-			}
+				return err
+			})
 		})
 	}
 

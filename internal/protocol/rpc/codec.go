@@ -132,21 +132,6 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
 }
 
-// Borrowed receives an encoded message into pooled memory. A buffer per stream would have left the processor's
-// caches by the stream's next message.
-type Borrowed struct {
-	Data   []byte
-	buffer mem.Buffer
-}
-
-// Release ends the use of Data. Call it before waiting for the next message.
-func (b *Borrowed) Release() {
-	if b.buffer != nil {
-		b.buffer.Free()
-	}
-	*b = Borrowed{}
-}
-
 // joinBuffers returns a copy of data. Unlike BufferSlice.Materialize, it does not first zero the memory.
 func joinBuffers(data mem.BufferSlice) []byte {
 	parts := make([][]byte, len(data))
@@ -161,10 +146,6 @@ func (c codec) Unmarshal(data mem.BufferSlice, message any) error {
 	case *Raw:
 		*message = recycle.TakeBuffer(data.Len())[:data.Len()]
 		data.CopyTo(*message)
-		return nil
-	case *Borrowed:
-		message.buffer = data.MaterializeToBuffer(encodingPool)
-		message.Data = message.buffer.ReadOnlyData()
 		return nil
 	case MessageHandler:
 		buffer := data.MaterializeToBuffer(encodingPool)
@@ -181,8 +162,6 @@ func (c codec) decodeOwned(encoded []byte, message any) error {
 		*message = encoded
 	case *EncodedRequest:
 		*message = encoded
-	case *Borrowed:
-		message.Data = encoded
 	case proto.Message:
 		if c.maxNestedCount > 0 && len(encoded) > 2*c.maxNestedCount {
 			if _, err := c.estimateDecodedBytes(encoded, message); err != nil {

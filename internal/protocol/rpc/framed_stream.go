@@ -146,6 +146,9 @@ func newClientInterceptor() grpc.StreamClientInterceptor {
 			channel: channel, hasRequestStream: description.ClientStreams, prepareSend: func() {}, convertSendError: convertClientSendError,
 		}}
 		s.ctx = context.WithValue(stream.Context(), clientStreamKey{}, &s.framedStream)
+		if s.hasRequestStream {
+			_ = stream.CloseSend() // It never fails.
+		}
 		go s.waitForStatus(ctx)
 		return s, nil
 	}
@@ -217,6 +220,11 @@ func newServerInterceptor(openAccount func(context.Context, string) frame.Accoun
 		id, err := strconv.ParseUint(names[len(names)-1], 10, 32)
 		if err != nil || !isFramedMethod(info.FullMethod, info.IsServerStream) {
 			return status.Errorf(codes.InvalidArgument, "method %s cannot use the channel %.20q", info.FullMethod, names[len(names)-1])
+		}
+		if info.IsClientStream {
+			if err := receiveEnd(ctx); err != nil {
+				return err
+			}
 		}
 		var account frame.Account
 		if openAccount != nil {

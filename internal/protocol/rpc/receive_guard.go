@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -69,6 +70,18 @@ func ReceiveRequest(ctx context.Context, guard ReceiveGuard, maxBytes int) (enco
 		return encoded, nil
 	}
 	return nil, err
+}
+
+// receiveEnd waits for the end of the client's gRPC stream, which must have no message. gRPC buffers nothing for it afterwards.
+func receiveEnd(ctx context.Context) error {
+	stream, err := newGuardedStream(ctx, nil, 0)
+	if err == nil {
+		err = stream.transport.ReadMessageHeader(stream.header[:])
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return cmp.Or(err, status.Error(codes.Internal, "the stream uses frames, and has a gRPC message"))
 }
 
 // EncodedRequest is a request message after decompression.

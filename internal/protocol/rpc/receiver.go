@@ -9,10 +9,10 @@ type MessageHandler = func(message []byte) error
 // A server's stream that uses frames delivers nothing while its own messages wait for the client.
 func ReceiveEach(stream interface{ RecvMsg(any) error }, handler MessageHandler) error {
 	var handlerErr error // gRPC would replace it.
-	recordingHandler := MessageHandler(func(message []byte) error {
+	recordingHandler := func(message []byte) error {
 		handlerErr = handler(message)
 		return handlerErr
-	})
+	}
 	for {
 		if err := stream.RecvMsg(recordingHandler); handlerErr != nil {
 			return handlerErr
