@@ -7,8 +7,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -315,7 +315,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 			return err
 		}
 		if options.ReuseBytes {
-			rpc.RecycleBuffer(buffer)
+			recycle.RecycleBuffer(buffer)
 		} else {
 			page.Changes = nil
 		}

@@ -4,7 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 )
 
 // A Follow inside a node has an rpc.PageQuota, to which it charges each page from before its request until
@@ -46,7 +46,7 @@ func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadRe
 		f.quota.Release(-excessBytes)
 	} else if !f.quota.GrowPage(excessBytes) {
 		shard.discardedPageBytes = byteCount
-		rpc.RecycleBuffer(shard.call.buffer)
+		recycle.RecycleBuffer(shard.call.buffer)
 		return false
 	}
 	shard.quotaBytes = byteCount

@@ -9,8 +9,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -34,7 +34,7 @@ func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
 	}
 	defer releaseSlot()
 	if page.IsCompressed {
-		changes, err := wire.DecompressChanges(page.Changes, rpc.TakeBuffer)
+		changes, err := wire.DecompressChanges(page.Changes, recycle.TakeBuffer)
 		if err != nil {
 			r.finish(nil, newMalformedPageError(r.shard, err))
 			return
@@ -59,7 +59,7 @@ func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
 func (r *readCall) releaseChanges(page *rootdiffv1.PageReadResult) *rootdiffv1.PageReadResult {
 	page.Changes = nil
 	page = proto.CloneOf(page)
-	rpc.RecycleBuffer(r.buffer)
+	recycle.RecycleBuffer(r.buffer)
 	r.buffer = nil
 	return page
 }

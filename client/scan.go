@@ -10,7 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -183,7 +183,7 @@ func (s *shardScanner) readNext() (bool, error) {
 		s.releaseExcess(s.excessBytes)
 		s.change, s.changes, s.uncachedBytes, s.excessBytes = Change{}, wire.ChangeReader{}, nil, 0
 		if s.options.ReuseBytes {
-			rpc.RecycleBuffer(s.buffer)
+			recycle.RecycleBuffer(s.buffer)
 			s.buffer = nil
 		}
 		if s.next == nil {

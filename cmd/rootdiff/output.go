@@ -16,8 +16,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const bulkTimeout = time.Minute
@@ -134,7 +134,7 @@ func (c *dataCommand) writeChunk(chunk []byte) error {
 	}
 	_, err := c.unbuffered.Write(chunk)
 	if err == nil {
-		rpc.RecycleBuffer(chunk)
+		recycle.RecycleBuffer(chunk)
 	}
 	return err
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
@@ -43,7 +43,7 @@ func (q *pageQuery) buildPage(findChanges func(history.ChangesID) []byte) (page 
 	request := q.diff
 	var sharedChanges []byte
 	if q.isCompressed {
-		request.Allocate = rpc.TakeBuffer
+		request.Allocate = recycle.TakeBuffer
 		request.HasChanges = func(id history.ChangesID) bool {
 			page.changesID, sharedChanges = id, findChanges(id)
 			return sharedChanges != nil
@@ -91,10 +91,10 @@ func (q *pageQuery) splitRemainder(lastKey []byte) ([][]byte, error) {
 
 // compressChanges replaces p.Changes, which it recycles, by a compressed copy of the exact size.
 func (p *builtPage) compressChanges() error {
-	scratch := rpc.TakeBuffer(wire.GetMaxCompressedBytes(len(p.Changes)))
-	defer rpc.RecycleBuffer(scratch)
+	scratch := recycle.TakeBuffer(wire.GetMaxCompressedBytes(len(p.Changes)))
+	defer recycle.RecycleBuffer(scratch)
 	compressed, err := wire.CompressChanges(scratch, p.Changes)
-	rpc.RecycleBuffer(p.Changes)
+	recycle.RecycleBuffer(p.Changes)
 	p.Changes, p.isCompressed = bytes.Clone(compressed), true
 	return err
 }

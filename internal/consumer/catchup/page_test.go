@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -29,7 +29,7 @@ func TestBulkPageIsCompressedOnlyOnRequest(t *testing.T) {
 		plain := consumer.readPage(&rootdiffv1.PageRead{To: to, KeysOnly: true})
 		require.Equal(t, []bool{true, false}, []bool{compressed.IsCompressed, plain.IsCompressed})
 		require.Less(t, len(compressed.Changes), len(plain.Changes)/2)
-		changes, err := wire.DecompressChanges(compressed.Changes, rpc.TakeBuffer)
+		changes, err := wire.DecompressChanges(compressed.Changes, recycle.TakeBuffer)
 		require.NoError(t, err)
 		require.Equal(t, plain.Changes, changes)
 	})

@@ -5,8 +5,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/tree"
@@ -47,11 +47,11 @@ type rangePart struct {
 	endKey      []byte
 }
 
-// readRanges is history.Store.ReadDiffPage for a query with ranges. It returns Changes from rpc.TakeBuffer.
+// readRanges is history.Store.ReadDiffPage for a query with ranges. It returns Changes from recycle.TakeBuffer.
 func (q *pageQuery) readRanges() (page history.DiffPage, err error) {
 	var parts []rangePart
 	request := q.diff
-	request.Allocate, page.Done = rpc.TakeBuffer, true
+	request.Allocate, page.Done = recycle.TakeBuffer, true
 	for _, keys := range q.ranges {
 		keys = keys.Intersect(wire.KeyRange{AfterKey: q.diff.AfterKey, EndKey: q.diff.EndKey})
 		if keys.IsEmpty() {
@@ -68,7 +68,7 @@ func (q *pageQuery) readRanges() (page history.DiffPage, err error) {
 		}
 		// Only the first change of a page may exceed its size.
 		if len(page.Changes) > 0 && len(part.Changes) > request.MaxBytes {
-			rpc.RecycleBuffer(part.Changes)
+			recycle.RecycleBuffer(part.Changes)
 			page.Done = false
 			break
 		}
@@ -95,7 +95,7 @@ func appendPart(page, part *history.DiffPage) {
 		page.Changes = part.Changes
 	} else {
 		page.Changes = append(page.Changes, part.Changes...)
-		rpc.RecycleBuffer(part.Changes)
+		recycle.RecycleBuffer(part.Changes)
 	}
 	page.ChangeCount, page.NodesRead = page.ChangeCount+part.ChangeCount, page.NodesRead+part.NodesRead
 	page.ChangeEntriesRead, page.BytesRead = page.ChangeEntriesRead+part.ChangeEntriesRead, page.BytesRead+part.BytesRead
@@ -105,7 +105,7 @@ func appendPart(page, part *history.DiffPage) {
 // hash to send. That bounds what comparing adds to a snapshot, whatever the sizes of keys and values.
 func (q *pageQuery) replaceByHashes(page *history.DiffPage, parts []rangePart) error {
 	records := page.Changes
-	defer rpc.RecycleBuffer(records)
+	defer recycle.RecycleBuffer(records)
 	compressionRatio, err := estimateCompressionRatio(records)
 	if err != nil {
 		return err
@@ -155,8 +155,8 @@ func estimateCompressionRatio(records []byte) (float64, error) {
 		return 1, nil
 	}
 	sample := records[:min(len(records), compressionSampleBytes)]
-	scratch := rpc.TakeBuffer(wire.GetMaxCompressedBytes(len(sample)))
-	defer rpc.RecycleBuffer(scratch)
+	scratch := recycle.TakeBuffer(wire.GetMaxCompressedBytes(len(sample)))
+	defer recycle.RecycleBuffer(scratch)
 	compressed, err := wire.CompressChanges(scratch, sample)
 	return float64(len(sample)) / float64(len(compressed)), err
 }

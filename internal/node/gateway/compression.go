@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/grpc/encoding"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 )
 
 // frameBytes is the input of one Zstandard frame. The frames of a page are compressed in parallel.
@@ -42,7 +42,7 @@ func compressFrames(data []byte) []byte {
 		return encoder.EncodeAll(data, nil)
 	}
 	chunks, frameCapacity := slices.Collect(slices.Chunk(data, frameBytes)), encoder.MaxEncodedSize(frameBytes)
-	output := rpc.TakeBuffer(len(chunks) * frameCapacity)
+	output := recycle.TakeBuffer(len(chunks) * frameCapacity)
 	var group sync.WaitGroup
 	for index, chunk := range chunks {
 		offset := index * frameCapacity

@@ -10,6 +10,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
@@ -226,7 +227,7 @@ func newBatchMessageEncoder(request *rootdiffv1.FollowRequest) batchEncoder {
 			message.Root = batch.Root[:]
 		}
 		encoded := batchFields.appendChanges(rpc.AppendMessage(bulkencode.GrowForChanges(nil, batch.Changes), message), batch.Changes, request.UseColumns)
-		defer rpc.RecycleBuffer(encoded)
+		defer recycle.RecycleBuffer(encoded)
 		return protowire.AppendBytes(protowire.AppendTag(buffer, followBatchesField, protowire.BytesType), encoded)
 	}
 }
@@ -235,7 +236,7 @@ func newBatchMessageEncoder(request *rootdiffv1.FollowRequest) batchEncoder {
 // After a timeout the handler must return, which ends the blocked send.
 func newSendFunction(stream grpc.ServerStream, account *admission.Account, policy sendPolicy) func([]byte) error {
 	return func(message []byte) error {
-		onSent := func() { rpc.RecycleBuffer(message) }
+		onSent := func() { recycle.RecycleBuffer(message) }
 		sent := make(chan error, 1)
 		go func() {
 			sent <- stream.SendMsg(account.TrackMessage(rpc.Raw(message), onSent))

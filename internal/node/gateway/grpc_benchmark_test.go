@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 func BenchmarkAppendChanges(b *testing.B) {
@@ -16,6 +16,6 @@ func BenchmarkAppendChanges(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		rpc.RecycleBuffer(diffFields.appendChanges(bulkencode.GrowForChanges(nil, changes), changes, false))
+		recycle.RecycleBuffer(diffFields.appendChanges(bulkencode.GrowForChanges(nil, changes), changes, false))
 	}
 }

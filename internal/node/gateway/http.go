@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -144,9 +144,9 @@ func (e *httpCall) writeStream(contentType string, data []byte, policy sendPolic
 	if e.isCompressed {
 		plain := data
 		data = compressFrames(plain)
-		rpc.RecycleBuffer(plain)
+		recycle.RecycleBuffer(plain)
 	}
-	defer rpc.RecycleBuffer(data)
+	defer recycle.RecycleBuffer(data)
 	return e.writeWithTimeout(data, policy)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -208,7 +209,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 		}
 		return g.client.Diff(auth.ForwardQuotaName(ctx), options, func(page client.Page) error {
 			if err := grow(getDiffBytes(&page)); err != nil {
-				rpc.RecycleBuffer(page.Encoded)
+				recycle.RecycleBuffer(page.Encoded)
 				return err
 			}
 			if !page.Done || priority == admission.Bulk {

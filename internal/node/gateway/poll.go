@@ -14,6 +14,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
@@ -130,7 +131,7 @@ func (g *Gateway) servePoll(e *httpCall) error {
 	if err != nil {
 		return err
 	}
-	defer rpc.RecycleBuffer(batches)
+	defer recycle.RecycleBuffer(batches)
 	body := append(append(make([]byte, 0, len(batches)+128), `{"batches":[`...), bytes.TrimSuffix(batches, []byte(","))...)
 	body = strconv.AppendBool(append(body, `],"caught_up":`...), response.CaughtUp)
 	if heartbeat := response.Heartbeat; heartbeat != nil {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 )
 
 const (
@@ -38,17 +38,17 @@ func EstimateChanges(changes []client.Change) int {
 }
 
 // GrowForChanges returns buffer with room for an encoding of changes. It may move the content to a buffer for
-// rpc.RecycleBuffer.
+// recycle.RecycleBuffer.
 func GrowForChanges(buffer []byte, changes []client.Change) []byte {
 	byteCount := len(buffer) + EstimateChanges(changes)
 	if byteCount <= cap(buffer) {
 		return buffer
 	}
-	return append(rpc.TakeBuffer(max(byteCount, 2*len(buffer))), buffer...)
+	return append(recycle.TakeBuffer(max(byteCount, 2*len(buffer))), buffer...)
 }
 
 // EncodeChanges returns the concatenation of what appendChange appends for each change, in a buffer for
-// rpc.RecycleBuffer. It is the body of a client.DiffOptions.Encode function.
+// recycle.RecycleBuffer. It is the body of a client.DiffOptions.Encode function.
 func EncodeChanges(changes []client.Change, appendChange func([]byte, *client.Change) []byte) []byte {
 	buffer := GrowForChanges(nil, changes)
 	for index := range changes {
@@ -75,7 +75,7 @@ func AppendInParallel(buffer []byte, changes []client.Change, appendChange func(
 	for _, part := range parts {
 		encoded := <-part
 		buffer = append(buffer, encoded...)
-		rpc.RecycleBuffer(encoded)
+		recycle.RecycleBuffer(encoded)
 	}
 	return buffer
 }
@@ -84,7 +84,7 @@ func AppendInParallel(buffer []byte, changes []client.Change, appendChange func(
 type RecordEncoder struct {
 	// AppendRecord runs on several goroutines.
 	AppendRecord func(buffer, key, value []byte) []byte
-	// Write gets the chunks in order, on the caller's goroutine. It owns each, and may pass it to rpc.RecycleBuffer.
+	// Write gets the chunks in order, on the caller's goroutine. It owns each, and may pass it to recycle.RecycleBuffer.
 	Write func(chunk []byte) error
 }
 
@@ -142,7 +142,7 @@ func (e RecordEncoder) WriteRecords(records iter.Seq2[client.Record, error]) (re
 }
 
 func (e RecordEncoder) encodeChunk(fields [][]byte, payloadBytes int) []byte {
-	chunk := rpc.TakeBuffer(estimateBytes(payloadBytes, len(fields)/2))
+	chunk := recycle.TakeBuffer(estimateBytes(payloadBytes, len(fields)/2))
 	for index := 0; index < len(fields); index += 2 {
 		chunk = e.AppendRecord(chunk, fields[index], fields[index+1])
 	}

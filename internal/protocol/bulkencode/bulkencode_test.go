@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 )
 
 var errInjected = errors.New("injected failure")
@@ -38,7 +38,7 @@ func TestRecordsBeforeAnErrorAreWrittenInOrder(t *testing.T) {
 		}
 		actualCount, err := RecordEncoder{AppendRecord: appendLine, Write: func(chunk []byte) error {
 			actual = append(actual, chunk...)
-			rpc.RecycleBuffer(chunk)
+			recycle.RecycleBuffer(chunk)
 			return nil
 		}}.WriteRecords(generateRecords(recordCount))
 		require.ErrorIs(t, err, errInjected)

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -109,8 +109,8 @@ func appendQuoted[Text string | []byte](buffer []byte, text Text) []byte {
 	buffer = append(buffer, '"')
 	for {
 		if cap(buffer)-len(buffer) < 2*len(text) {
-			// rpc.RecycleBuffer ignores what append allocates, and that garbage can outrun the collector.
-			buffer = append(rpc.TakeBuffer(len(buffer)+max(getQuotedCapacity(text), len(buffer)/4)), buffer...)
+			// recycle.RecycleBuffer ignores what append allocates, and that garbage can outrun the collector.
+			buffer = append(recycle.TakeBuffer(len(buffer)+max(getQuotedCapacity(text), len(buffer)/4)), buffer...)
 		}
 		output, length, index := buffer[:cap(buffer)], len(buffer), 0
 		for ; index < len(text) && text[index] >= ' '; index++ {

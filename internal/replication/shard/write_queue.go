@@ -4,8 +4,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -84,7 +84,7 @@ var smallBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (d *draft) releaseCommands() {
 	if cap(d.commands) >= largeBufferBytes {
-		rpc.RecycleBuffer(d.commands)
+		recycle.RecycleBuffer(d.commands)
 	} else if cap(d.commands) > 0 {
 		smallBufferPool.Put(new(d.commands[:0]))
 	}
@@ -114,7 +114,7 @@ func (q *writeQueue) pushBack(write *Write) {
 	}
 	if q.isEmpty() {
 		if expectedBytes := max(q.previousByteCount*5/4, write.getSize()); expectedBytes >= largeBufferBytes {
-			q.last.commands = rpc.TakeBuffer(expectedBytes)
+			q.last.commands = recycle.TakeBuffer(expectedBytes)
 		} else {
 			q.last.commands = *smallBufferPool.Get().(*[]byte)
 		}

@@ -16,8 +16,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -39,14 +39,14 @@ func encodeFullPage(compressor *zstd.Encoder, changes []client.Change) []byte {
 	records := bulkencode.EncodeChanges(changes, func(buffer []byte, change *client.Change) []byte {
 		return wire.AppendBytes(wire.AppendBytes(buffer, change.Key), change.Value)
 	})
-	defer rpc.RecycleBuffer(records)
+	defer recycle.RecycleBuffer(records)
 	var hasher tree.ValueHasher
 	valueHashes := make([]tree.Hash, len(changes))
 	for index := range changes {
 		hasher.Add(changes[index].Value, &valueHashes[index])
 	}
 	hasher.Finish()
-	encoded := rpc.TakeBuffer(cap(records))
+	encoded := recycle.TakeBuffer(cap(records))
 	for index := range changes {
 		encoded = append(wire.AppendBytes(encoded, changes[index].Key), valueHashes[index][:]...)
 	}
@@ -61,7 +61,7 @@ func encodeIncrementPage(compressor *zstd.Encoder, changes []client.Change) []by
 		}
 		return append(binary.AppendUvarint(buffer, uint64(len(change.Value))+1), change.Value...)
 	})
-	defer rpc.RecycleBuffer(records)
+	defer recycle.RecycleBuffer(records)
 	var addCount, deleteCount uint64
 	for index := range changes {
 		switch changes[index].Kind {
@@ -71,7 +71,7 @@ func encodeIncrementPage(compressor *zstd.Encoder, changes []client.Change) []by
 			deleteCount++
 		}
 	}
-	return compressor.EncodeAll(records, wire.AppendUvarints(rpc.TakeBuffer(cap(records)), addCount, deleteCount))
+	return compressor.EncodeAll(records, wire.AppendUvarints(recycle.TakeBuffer(cap(records)), addCount, deleteCount))
 }
 
 // shardWriter writes the file of one shard, and completes its description. It recomputes the root unless the file is an increment.
@@ -84,7 +84,7 @@ type shardWriter struct {
 
 // writePage takes a page that the function for the file's kind has encoded.
 func (w *shardWriter) writePage(page client.Page) error {
-	defer rpc.RecycleBuffer(page.Encoded)
+	defer recycle.RecycleBuffer(page.Encoded)
 	decoder := wire.NewDecoder(page.Encoded)
 	if w.shard.IsIncrement {
 		addCount, deleteCount := decoder.ReadUvarint(), decoder.ReadUvarint()

@@ -14,9 +14,9 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -125,7 +125,7 @@ func continueExport(ctx context.Context, store *client.Client, output io.Writer,
 		}
 		progress.RecordCount += int64(page.recordCount)
 		progress.FileBytes += int64(len(page.data))
-		rpc.RecycleBuffer(page.data)
+		recycle.RecycleBuffer(page.data)
 		progress.Cursor = page.cursor
 		if page.isLast {
 			// The last page's cursor has the export's filter, so it refuses a wider one.
