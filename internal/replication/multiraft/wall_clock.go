@@ -60,8 +60,19 @@ func (r *replica) publishQuorumTime() {
 	}
 }
 
-// findQuorumClock counts a peer's clock as the value within its bounds that is nearest to the leader's, so network
-// delays have no effect while the clocks agree.
+// getLowerBound returns the lowest value of the clock's offset times sign, which is 1 or -1. A clock that may equal
+// ownOffset counts as equal, so network delays have no effect while the clocks agree. Any other keeps its whole range:
+// after a delayed reply, the bound nearest to a wrong ownOffset is wrong by that delay.
+func (c peerClock) getLowerBound(sign, ownOffset int64) int64 {
+	switch {
+	case !c.isKnown:
+		return math.MinInt64
+	case c.lowest <= ownOffset && ownOffset <= c.highest:
+		return sign * ownOffset
+	}
+	return min(sign*c.lowest, sign*c.highest)
+}
+
 func (r *replica) findQuorumClock() (bounds clockBounds, isKnown bool) {
 	wallTime, now := r.worker.host.readClocks()
 	ownOffset := wallTime - int64(now)
@@ -70,10 +81,7 @@ func (r *replica) findQuorumClock() (bounds clockBounds, isKnown bool) {
 			if id == r.id {
 				return sign * ownOffset
 			}
-			if clock := r.findPeer(id).clock; clock.isKnown {
-				return sign * min(max(ownOffset, clock.lowest), clock.highest)
-			}
-			return math.MinInt64
+			return r.findPeer(id).clock.getLowerBound(sign, ownOffset)
 		})
 	}
 	lowest := getQuorumOffset(1)
@@ -81,7 +89,7 @@ func (r *replica) findQuorumClock() (bounds clockBounds, isKnown bool) {
 }
 
 // GetQuorumTime returns, for the monotonic time now, the latest wall time that the clocks of a quorum of voters have reached,
-// and the earliest that those of a quorum have not passed. They are equal if an odd number of voters have all answered.
+// and the earliest that those of a quorum have not passed. They are within a round trip if an odd number of voters have all answered.
 // isKnown is false unless this replica leads and a quorum has answered a heartbeat of its term; that wakes the machine.
 func (g *Group) GetQuorumTime(now time.Time) (earliest, latest time.Time, isKnown bool) {
 	bounds, startTime := g.quorumClock.Load(), g.worker.host.startTime

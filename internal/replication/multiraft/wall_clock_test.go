@@ -14,3 +14,10 @@ func TestDelayedReplyKeepsTheBoundsOfAClockThatHasNotJumped(t *testing.T) {
 	clock.addReading(1005, 1000, 1010)
 	require.Equal(t, clockBounds{-5, 5}, clock.clockBounds)
 }
+
+func TestClockThatDiffersFromTheLeadersKeepsBothBounds(t *testing.T) {
+	clock := peerClock{clockBounds{0, 2000}, true}
+	for ownOffset, expected := range map[int64]clockBounds{-9000: {0, 2000}, 7: {7, 7}, 9000: {0, 2000}} {
+		require.Equal(t, expected, clockBounds{clock.getLowerBound(1, ownOffset), -clock.getLowerBound(-1, ownOffset)}, "ownOffset %d", ownOffset)
+	}
+}
