@@ -149,6 +149,10 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	f.restoreLags()
 	defer f.saveLags()
 	defer f.dropCalls()
+	if f.member != nil && len(selection.prefixes) > 0 {
+		f.member.follower.Store(f)
+		defer f.member.follower.Store(nil)
+	}
 	var goroutines sync.WaitGroup
 	// The deferred calls also run when a handler panics on this goroutine.
 	defer goroutines.Wait()

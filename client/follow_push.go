@@ -200,7 +200,7 @@ func (f *follower) acceptPush(shard *followedShard, push *wire.Push, now time.Du
 		shard.lagMarks = nil
 	}
 	shard.pushedGeneration = push.To.Generation
-	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, push, now) {
+	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, &push.To, push.Depth, now) {
 		return
 	}
 	if !f.queuePush(shard, push, now) {

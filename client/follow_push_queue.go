@@ -145,7 +145,7 @@ func (f *follower) deliverPush(w *worker, shard *followedShard) {
 		defer f.releaseQuota(queued.chargedBytes)
 	}
 	now := getMonotonicTime()
-	if queued.Kind == wire.PushProgress && f.skipProgress(shard, &queued.Push, now) {
+	if queued.Kind == wire.PushProgress && f.skipProgress(shard, &queued.To, queued.Depth, now) {
 		f.enqueueShard(shard)
 		return
 	}

@@ -25,25 +25,20 @@ type cursorRefresh struct {
 
 // getMaxCursorDelay bounds the progress interval and the refresh interval. Together they fit in the part of the retention margin
 // that a delivered root does not need, so a stored cursor still lasts for the retention period after the follower has stopped.
-// A group's lag is that of its cursors, so they follow the shards closely.
 func (f *follower) getMaxCursorDelay() time.Duration {
-	if f.member != nil {
-		return 0
-	}
 	return (f.cluster.routing.Load().retentionMargin - wire.GetRetentionMargin(0)) / 2
 }
 
-// skipProgress reports whether it has advanced shard by a wire.PushProgress without a batch.
-func (f *follower) skipProgress(shard *followedShard, push *wire.Push, now time.Duration) bool {
-	depth := push.Depth
+// skipProgress reports whether it has advanced shard without a batch, to a target before which no key of the filter was written.
+func (f *follower) skipProgress(shard *followedShard, target *wire.Root, depth uint8, now time.Duration) bool {
 	if shard.hasWithheldBatch {
 		depth = min(depth, shard.callDepth)
 	}
 	if !f.withholdBatch(shard) {
 		return false
 	}
-	shard.reader.from, shard.callDepth = push.To, depth
-	shard.recordStoredDiff(push.To.Position, now)
+	shard.reader.from, shard.callDepth = *target, depth
+	shard.recordStoredDiff(target.Position, now)
 	return true
 }
 
@@ -94,4 +89,22 @@ func (f *follower) refreshCursors() {
 		}
 	}
 	wait.Notify(f.subscription.wake)
+}
+
+// listIdleShards returns the current shards whose cursor trails only because their batch is withheld, and the generations of those
+// cursors. A group's lag would otherwise grow until the refresh. It takes the mutex.
+func (f *follower) listIdleShards() (shards []uint32, generations []uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	confirmed := f.copyConfirmedShards()
+	f.collectDoorbells()
+	wait.Notify(f.subscription.wake)
+	for index, shardID := range f.shardIDs {
+		// A pushed shard can be idle before its first progress.
+		shard := &f.shards[index]
+		if isIdle := shard.hasWithheldBatch || shard.pushState == pushActive; isIdle && !shard.isBehind && confirmed.hasShard(shardID) {
+			shards, generations = append(shards, shardID), append(generations, getOldestGeneration(shard.cursor))
+		}
+	}
+	return shards, generations
 }

@@ -391,7 +391,17 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		return
 	}
 	reader.acceptsEarlierTarget, shard.isResumed = false, shard.isResumed || page.IsToEarlier
-	batch := f.newBatch(w, shard, target, max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth))))
+	depth := max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth)))
+	// A fenced sink gets no pushes. Its pages have the keys that changed back, so an empty one is progress.
+	isProgress := f.options.FencedSink && isFirstPage && page.Done && page.ChangeCount == 0 && !shard.needsCurrentRoot && len(reader.selection.prefixes) > 0
+	if isProgress && f.skipProgress(shard, &target, depth, getMonotonicTime()) {
+		shard.readFailureCount = 0
+		f.window.recordPage(getMonotonicTime(), 0)
+		f.scheduleRootCheck(shard)
+		f.enqueueShard(shard)
+		return
+	}
+	batch := f.newBatch(w, shard, target, depth)
 	batch.SnapshotBegin, batch.SnapshotEnd, batch.Done, batch.CaughtUp = isSnapshot && isFirstPage, isSnapshot && page.Done, page.Done, page.Done && !shard.isResumed
 	if page.Done {
 		shard.needsCurrentRoot, shard.isResumed = shard.isResumed, false

@@ -300,25 +300,23 @@ func (m *groupMember) followShards(ctx context.Context, selection *diffSelection
 		options.LoadCursors = m.loadCursors
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	var (
-		// handlers is held for reading during each handler call.
-		handlers sync.RWMutex
-		stopper  sync.WaitGroup
-	)
+	gate := handlerGate{onClosed: func() { cancel(errReassigned) }}
+	var stopper sync.WaitGroup
 	defer stopper.Wait()
 	defer cancel(nil)
 	stopper.Go(func() {
 		select {
 		case <-m.isReassigned:
-			handlers.Lock()
-			defer handlers.Unlock()
-			cancel(errReassigned)
+			gate.close()
 		case <-ctx.Done():
 		}
 	})
 	f := newFollower(ctx, m.cluster, &options, func(handlerContext context.Context, batch *Batch) error {
-		handlers.RLock()
-		defer handlers.RUnlock()
+		if isEarlier, isAdmitted := gate.enter(m.ownsFollowedShards); isAdmitted {
+			defer gate.exit(isEarlier)
+		} else {
+			<-ctx.Done()
+		}
 		if ctx.Err() != nil {
 			return StopFollow(context.Cause(ctx))
 		}

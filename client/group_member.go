@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -41,6 +42,8 @@ type groupMember struct {
 	isReassigned, isReleased chan struct{}
 	// isRootCheckDue signals an addition to unverifiedRoots.
 	isRootCheckDue chan struct{}
+	// follower is nil while none runs, and without prefixes, since no shard is then idle.
+	follower atomic.Pointer[follower]
 
 	mutex sync.Mutex // Guards the fields below.
 	// The lists are sorted and immutable. blockedShards wait for another member, or for a confirmation.
@@ -97,6 +100,9 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 		startedAt := time.Now()
 		heartbeat := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
 		heartbeat.ReplacedProcessId = replacedProcessID
+		if f := m.follower.Load(); f != nil && heartbeat.NeedsLeases {
+			heartbeat.IdleShards, heartbeat.IdleGenerations = f.listIdleShards()
+		}
 		assignment, err := m.sendHeartbeat(ctx, &address, heartbeat)
 		delay := wire.GroupHeartbeatInterval - time.Since(startedAt)
 		switch {
@@ -179,9 +185,7 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, DefersConfirmation: options.DeferConfirmation,
 		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
 	}
-	for _, startedAt := range m.handlerStarts {
-		heartbeat.IsStalled = heartbeat.IsStalled || time.Since(startedAt) >= wire.GroupStallTimeout
-	}
+	heartbeat.IsStalled = m.isStalled()
 	m.leases.AddToHeartbeat(heartbeat, options.DeferConfirmation)
 	for shard, generation := range m.deliveredGenerations {
 		heartbeat.Leases = append(heartbeat.Leases, &rootdiffv1.HeldLease{Shard: shard, DeliveredPosition: generation})
@@ -259,6 +263,23 @@ func (m *groupMember) scheduleRestartIfLeaseExpired() bool {
 	defer m.mutex.Unlock()
 	m.needsRestart = m.needsRestart || m.hasLeaseGap || !time.Now().Before(m.leaseEnd)
 	return m.needsRestart
+}
+
+// ownsFollowedShards reports whether the coordinator still waits for the member to release the shards that it has lost.
+func (m *groupMember) ownsFollowedShards() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.needsRestart && !m.hasLeaseGap && time.Now().Before(m.leaseEnd) && !m.isStalled()
+}
+
+// isStalled requires the mutex.
+func (m *groupMember) isStalled() bool {
+	for _, startedAt := range m.handlerStarts {
+		if time.Since(startedAt) >= wire.GroupStallTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // listStaleShards applies while no follower runs. A stand-by without a lease cannot know whether any member reads the group's

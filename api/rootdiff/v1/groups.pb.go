@@ -178,8 +178,11 @@ type GroupHeartbeat struct {
 	// With stores_cursors: the consumer applies its batches after the process has passed them on, and may outlive it. Such a process
 	// inherits the shards of the one that it replaces.
 	DefersConfirmation bool `protobuf:"varint,25,opt,name=defers_confirmation,json=defersConfirmation,proto3" json:"defers_confirmation,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Parallel lists: no key of the prefixes was written on the shard from that generation until 1.5 s ago. They only shorten the lag.
+	IdleShards      []uint32 `protobuf:"varint,40,rep,packed,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
+	IdleGenerations []uint64 `protobuf:"varint,41,rep,packed,name=idle_generations,json=idleGenerations,proto3" json:"idle_generations,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -350,6 +353,20 @@ func (x *GroupHeartbeat) GetDefersConfirmation() bool {
 		return x.DefersConfirmation
 	}
 	return false
+}
+
+func (x *GroupHeartbeat) GetIdleShards() []uint32 {
+	if x != nil {
+		return x.IdleShards
+	}
+	return nil
+}
+
+func (x *GroupHeartbeat) GetIdleGenerations() []uint64 {
+	if x != nil {
+		return x.IdleGenerations
+	}
+	return nil
 }
 
 type HeldLease struct {
@@ -741,7 +758,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xf3\x05\n" +
+	"\x16ConfirmCursorsResponse\"\xbf\x06\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -768,7 +785,10 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"is_stalled\x18\x16 \x01(\bR\tisStalled\x12\x17\n" +
 	"\ais_last\x18\x17 \x01(\bR\x06isLast\x12.\n" +
 	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessId\x12/\n" +
-	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmationJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmation\x12\x1f\n" +
+	"\vidle_shards\x18( \x03(\rR\n" +
+	"idleShards\x12)\n" +
+	"\x10idle_generations\x18) \x03(\x04R\x0fidleGenerationsJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
 	"\tHeldLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +

@@ -158,6 +158,7 @@ func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShar
 	if err := g.confirmCursors(heartbeat, now); err != nil {
 		return err
 	}
+	g.recordIdleShards(heartbeat, now)
 	g.recordEndedLeases(heartbeat, held, now)
 	overdue := g.findOverdueShard(heartbeat, held, now)
 	if overdue != nil && g.mode != modeExclusive {

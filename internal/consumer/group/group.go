@@ -47,6 +47,9 @@ type shardState struct {
 	isUnsaved bool
 	// endedAt is when the lease entered leaseEnded, or zero if that was in an earlier term.
 	endedAt time.Time
+	// No key of the group was written from idleGeneration until idleUntil, which is zero if nothing is known.
+	idleGeneration uint64
+	idleUntil      time.Time
 }
 
 // group is one name with one filter.

@@ -29,11 +29,25 @@ func (g *group) describeGroup(generations timeline, now time.Time) *rootdiffv1.C
 	return status
 }
 
+// maxIdleReportAge is the age of a member's knowledge at which it lists a shard as stale instead of idle.
+const maxIdleReportAge = 1500 * time.Millisecond
+
+func (g *group) recordIdleShards(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
+	for index, shard := range heartbeat.IdleShards {
+		if state := g.stateByShard[shard]; state != nil {
+			state.idleGeneration, state.idleUntil = heartbeat.IdleGenerations[index], now.Add(-maxIdleReportAge)
+		}
+	}
+}
+
 // dateCursor advances CurrentUnixMs, which outlives the timeline. It returns a time at or before the first unconfirmed change,
 // or the zero time if there is none. Unless isKnown, there may be an earlier one.
 func (s *shardState) dateCursor(generations timeline, now time.Time) (behindSince time.Time, isKnown bool) {
-	supersededAt, isExact := generations.findSupersededTime(s.Shard, s.Generation)
-	hasConfirmation := s.Cursor != "" && !s.StartsSnapshot
+	generation, hasConfirmation := s.Generation, s.Cursor != "" && !s.StartsSnapshot
+	if hasConfirmation && !s.IsInSnapshot && generation == s.idleGeneration {
+		generation = max(generation, generations.findGeneration(s.Shard, s.idleUntil))
+	}
+	supersededAt, isExact := generations.findSupersededTime(s.Shard, generation)
 	switch {
 	case s.IsInSnapshot && s.Generation > 0 && (s.CurrentUnixMs != 0 || supersededAt.IsZero()):
 		s.CurrentUnixMs = cmp.Or(s.CurrentUnixMs, now.UnixMilli())

@@ -47,6 +47,27 @@ func TestLagFollowsConfirmedCursorsAcrossCoordinators(t *testing.T) {
 	require.Zero(t, advanceShard(5011, 5011).LagMs)
 }
 
+func TestIdleShardHasNoLagOnceItsCursorIsConfirmed(t *testing.T) {
+	h := newHarness(t, 1)
+	generation := uint64(0)
+	// reportIdle lets 10 s pass, in which the shard advances by step each second.
+	reportIdle := func(step uint64, idleGenerations ...uint64) uint64 {
+		for range 10 {
+			h.sendRequest(&rootdiffv1.GroupHeartbeat{Member: "a", Shards: []uint32{0}, IdleShards: make([]uint32, len(idleGenerations)), IdleGenerations: idleGenerations})
+			generation += step
+			h.runRound(generation)
+		}
+		return h.getStatus().LagMs
+	}
+	reportIdle(1)
+	require.NoError(t, h.confirm(buildCursor(0, 5)))
+	require.EqualValues(t, 15_000, reportIdle(1, 8), "the cursor before the idle period is not confirmed")
+	require.NoError(t, h.confirm(buildCursor(0, 8)))
+	require.EqualValues(t, 3000, reportIdle(1, 8))
+	require.Zero(t, reportIdle(0, 8))
+	require.EqualValues(t, 10_000, reportIdle(1), "a write to the prefixes may be waiting")
+}
+
 func TestGroupWithoutMembersIsNeverCurrent(t *testing.T) {
 	for _, ending := range []string{"leave", "kill", "kill and failover"} {
 		h := newHarness(t, 1)

@@ -69,6 +69,11 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	if err != nil {
 		return nil, err
 	}
+	if count := len(heartbeat.IdleShards); count != len(heartbeat.IdleGenerations) || count > int(shardLimit) {
+		return nil, apierror.New(apierror.InvalidArgument, "there are %d idle shards and %d idle generations, expected equal counts of at most %d", count,
+			len(heartbeat.IdleGenerations), shardLimit)
+	}
+	valid.IdleShards, valid.IdleGenerations = slices.Clone(heartbeat.IdleShards), slices.Clone(heartbeat.IdleGenerations)
 	for _, lease := range heartbeat.Leases {
 		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition,
 			IsEnded: lease.IsEnded, IsCaughtUp: lease.IsCaughtUp})

@@ -56,3 +56,12 @@ func (t timeline) findSupersededTime(shard uint32, generation uint64) (supersede
 	previous := t[max(index-1, 0)]
 	return previous.takenAt, index > 0 && (previous.generations[shard] > 0 || generation == 0)
 }
+
+// findGeneration returns a generation that shard had reached at a time, or 0.
+func (t timeline) findGeneration(shard uint32, at time.Time) uint64 {
+	count := sort.Search(len(t), func(index int) bool { return t[index].takenAt.After(at) })
+	if count == 0 {
+		return 0
+	}
+	return t[count-1].generations[shard]
+}
