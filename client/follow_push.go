@@ -67,17 +67,26 @@ func (f *follower) setPushState(shard *followedShard, next pushState) {
 		if !isConfirmationExpired(confirmedAt, time.Now()) {
 			shard.pushesExpireAt = confirmedAt.Sub(processStart) + staleLag
 		}
-		f.subscription.setMuted(shard.reader.shard, false)
+		if f.ctx.Err() == nil {
+			f.subscription.setMuted(shard.reader.shard, false)
+		}
 	}
 	shard.pushState = next
 	if s := shard.pushSubscription; next == pushOff {
 		shard.pushSubscription = nil
 		if s.shardCount--; s.shardCount == 0 {
 			f.cluster.pushes.unsubscribe(s)
-			delete(f.pushSubscriptions, s.pushRoute)
+			f.forgetSubscription(s)
 		}
 		f.scheduleRootCheck(shard)
 		wait.Notify(f.subscription.wake)
+	}
+}
+
+// forgetSubscription keeps further shards from joining s.
+func (f *follower) forgetSubscription(s *pushSubscription) {
+	if f.pushSubscriptions[s.pushRoute] == s {
+		delete(f.pushSubscriptions, s.pushRoute)
 	}
 }
 
@@ -101,7 +110,7 @@ func (f *follower) startPushes(shard *followedShard) {
 	route, found := pushes.selectRoute(reader.shard, reader.slot, f.isSparse(shard))
 	s := f.pushSubscriptions[route]
 	if found && s == nil {
-		s = pushes.subscribe(route, reader, min(time.Duration(len(f.shards))*progressCost, f.getMaxCursorDelay()), f)
+		s = pushes.subscribe(route, reader, time.Duration(len(f.shards))*progressCost, f)
 	}
 	if s == nil {
 		return
@@ -141,6 +150,7 @@ func (f *follower) leaveSubscription(shard *followedShard, kind wire.PushKind) {
 func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.forgetSubscription(s)
 	for index := 0; index < len(f.shards) && s.shardCount > 0; index++ {
 		if shard := &f.shards[index]; shard.pushSubscription == s {
 			if isNodeSilent {
@@ -152,7 +162,7 @@ func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNo
 	}
 }
 
-func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder) error {
+func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder, behindSince time.Duration) error {
 	f.mutex.Lock()
 	defer func() {
 		hasBatch := !f.ready.isEmpty()
@@ -161,7 +171,6 @@ func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder) err
 			wait.Notify(f.subscription.wake)
 		}
 	}()
-	now := getMonotonicTime()
 	for decoder.Len() > 0 && peekSubscriptionID(*decoder) == s.id {
 		var push wire.Push
 		if decoder.ReadPush(&push); decoder.Err() != nil {
@@ -179,13 +188,13 @@ func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder) err
 		case push.FromGeneration != shard.pushedGeneration || push.To.Generation <= push.FromGeneration:
 			return wire.ErrMalformed
 		default:
-			f.acceptPush(shard, &push, now)
+			f.acceptPush(shard, &push, behindSince)
 		}
 	}
 	return decoder.Err()
 }
 
-func (f *follower) acceptPush(shard *followedShard, push *wire.Push, now time.Duration) {
+func (f *follower) acceptPush(shard *followedShard, push *wire.Push, behindSince time.Duration) {
 	if shard.needsCurrentRoot { // A doorbell has regressed since the request.
 		f.stopPushes(shard)
 		f.enqueueShard(shard)
@@ -197,16 +206,19 @@ func (f *follower) acceptPush(shard *followedShard, push *wire.Push, now time.Du
 		if shard.latest.Compare(push.To.Position) > 0 {
 			shard.latest = push.To
 		}
+		if shard.requiredPosition.Compare(push.To.Position) > 0 {
+			shard.requiredPosition = push.To.Position
+		}
 		shard.lagMarks = nil
 	}
 	shard.pushedGeneration = push.To.Generation
-	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, &push.To, push.Depth, now) {
+	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, &push.To, push.Depth, behindSince) {
 		return
 	}
-	if !f.queuePush(shard, push, now) {
+	if !f.queuePush(shard, push, behindSince) {
 		f.stopPushes(shard)
 	}
-	shard.markBehind(now)
+	shard.markBehind(behindSince)
 	f.enqueueShard(shard)
 }
 

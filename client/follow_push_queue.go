@@ -19,7 +19,7 @@ const maxQueuedPushCount = 3
 // queuedPush owns its bytes.
 type queuedPush struct {
 	wire.Push
-	receivedAt time.Duration
+	behindSince time.Duration
 	// chargedBytes counts toward the follower's buffer and its quota.
 	chargedBytes int
 }
@@ -69,7 +69,7 @@ func (f *follower) releasePushBytes(byteCount int) {
 }
 
 // queuePush copies push, and reports whether there was room for it.
-func (f *follower) queuePush(shard *followedShard, push *wire.Push, now time.Duration) bool {
+func (f *follower) queuePush(shard *followedShard, push *wire.Push, behindSince time.Duration) bool {
 	count := len(shard.queuedPushes)
 	if count > 0 && f.mergePush(shard, push) {
 		return true
@@ -82,7 +82,7 @@ func (f *follower) queuePush(shard *followedShard, push *wire.Push, now time.Dur
 		return false
 	}
 	changes, fingerprints := append(queued.Changes, push.Changes...), append(queued.Fingerprints, push.Fingerprints...)
-	queued.Push, queued.receivedAt = *push, now
+	queued.Push, queued.behindSince = *push, behindSince
 	queued.Changes, queued.Fingerprints = changes, fingerprints
 	shard.queuedPushes = append(shard.queuedPushes, queued)
 	return true
@@ -111,7 +111,7 @@ func (f *follower) mergePush(shard *followedShard, push *wire.Push) bool {
 		f.recyclePush(merged)
 		return false
 	}
-	*last, merged.receivedAt = merged, earlier.receivedAt
+	*last, merged.behindSince = merged, earlier.behindSince
 	f.recyclePush(earlier)
 	return true
 }

@@ -23,12 +23,6 @@ type cursorRefresh struct {
 	refreshInterval time.Duration
 }
 
-// getMaxCursorDelay bounds the progress interval and the refresh interval. Together they fit in the part of the retention margin
-// that a delivered root does not need, so a stored cursor still lasts for the retention period after the follower has stopped.
-func (f *follower) getMaxCursorDelay() time.Duration {
-	return (f.cluster.routing.Load().retentionMargin - wire.GetRetentionMargin(0)) / 2
-}
-
 // skipProgress reports whether it has advanced shard without a batch, to a target before which no key of the filter was written.
 func (f *follower) skipProgress(shard *followedShard, target *wire.Root, depth uint8, now time.Duration) bool {
 	if shard.hasWithheldBatch {
@@ -44,7 +38,7 @@ func (f *follower) skipProgress(shard *followedShard, target *wire.Root, depth u
 
 // withholdBatch reports whether the empty batch of shard may wait for the refresh, and if so schedules that.
 func (f *follower) withholdBatch(shard *followedShard) bool {
-	interval := min(max(time.Duration(len(f.shards))*refreshCost, minRefreshInterval), f.getMaxCursorDelay())
+	interval := min(max(time.Duration(len(f.shards))*refreshCost, minRefreshInterval), wire.GetMaxCursorDelay(f.cluster.pushes.getRetention()))
 	if interval < f.refreshInterval { // The retention period has been lowered.
 		f.scheduleRefresh(interval)
 	}

@@ -56,7 +56,7 @@ func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Du
 		s.markBehind(s.lagMarks[0].since)
 	}
 	if len(s.queuedPushes) > 0 {
-		s.markBehind(s.queuedPushes[0].receivedAt)
+		s.markBehind(s.queuedPushes[0].behindSince)
 	}
 }
 

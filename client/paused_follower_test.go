@@ -18,11 +18,13 @@ import (
 // pushCounter is a pushReceiver.
 type pushCounter struct{ pushCount, endCount int }
 
-func (c *pushCounter) receivePushes(_ *pushSubscription, decoder *wire.Decoder) error {
+func (c *pushCounter) receivePushes(_ *pushSubscription, decoder *wire.Decoder, _ time.Duration) error {
 	c.pushCount++
 	decoder.ReadPush(new(wire.Push))
 	return nil
 }
+
+func (c *pushCounter) refreshCursors() {}
 
 func (c *pushCounter) endSubscription(*pushSubscription, wire.PushKind, bool) { c.endCount++ }
 

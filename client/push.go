@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -47,6 +50,8 @@ type pushHub struct {
 	failedAt map[uint32]time.Duration
 	// checkAt is the first tick at which a stream can be late, or 0 without streams. The others touch no stream.
 	checkAt atomic.Int64
+	// retention is that of the last heartbeat, or 0. The topology is not refreshed when it changes.
+	retention atomic.Int64
 }
 
 type pushStream struct {
@@ -66,7 +71,7 @@ type pushStream struct {
 	// The last message was built at builtAt and arrived at receivedAt, and the next is due after heartbeatInterval. With it, the
 	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets all three times.
 	builtAt, receivedAt, confirmedAt time.Time
-	heartbeatInterval                time.Duration
+	heartbeatInterval, retention     time.Duration
 	// probe is a request for an empty diff of one of the node's shards, without an ID.
 	probe *rootdiffv1.PageRead
 }
@@ -74,7 +79,10 @@ type pushStream struct {
 // pushReceiver is a follower. Its methods do not block.
 type pushReceiver interface {
 	// receivePushes reads the pushes of s that come next in decoder, of which there is at least one. It must not retain their bytes.
-	receivePushes(s *pushSubscription, decoder *wire.Decoder) error
+	// The consumer has lacked their changes since behindSince.
+	receivePushes(s *pushSubscription, decoder *wire.Decoder, behindSince time.Duration) error
+	// refreshCursors follows a reduction of the retention period.
+	refreshCursors()
 	// endSubscription follows the removal of s from its stream. kind is as if the node had ended each shard.
 	endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool)
 }
@@ -232,7 +240,8 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 		h.streams, h.failedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}
 	}
 	ctx, cancel := context.WithCancel(h.cluster.lifetime)
-	stream := &pushStream{nodeID: nodeID, address: address, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval}
+	stream := &pushStream{nodeID: nodeID, address: address, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval,
+		retention: h.getRetention()}
 	h.streams[nodeID] = stream
 	go h.runStream(ctx, stream, connection)
 	return stream
@@ -272,10 +281,15 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 	}
 }
 
+func (h *pushHub) getRetention() time.Duration {
+	retention := h.cluster.routing.Load().retention
+	return min(cmp.Or(time.Duration(h.retention.Load()), retention), retention)
+}
+
 // isTooOld reports whether a root that was current at confirmedAt may have less than the retention period left, or no hold, as after a
 // pause of the process. A stream that is merely late lists its shards as stale, and is kept: ending it would add to an overload.
 func (h *pushHub) isTooOld(confirmedAt, now time.Time) bool {
-	limit := min(max(h.cluster.routing.Load().retention/pushAgeDivisor, staleLag), maxPushAge)
+	limit := min(max(h.getRetention()/pushAgeDivisor, staleLag), maxPushAge)
 	return getConfirmationAge(confirmedAt, now) > limit
 }
 
@@ -293,6 +307,13 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	if len(stream.subscriptions) > 0 && (h.isTooOld(stream.builtAt, now) || h.isTooOld(confirmedAt, now)) {
 		return errLatePushes
 	}
+	behindSince := stream.clock.builtAt
+	if isConfirmationExpired(stream.confirmedAt, now) { // The shards stay stale until the handler has the changes of the gap.
+		behindSince = stream.confirmedAt
+	}
+	if heartbeat.Retention != stream.retention && heartbeat.Retention > 0 {
+		h.adoptRetention(stream, heartbeat.Retention)
+	}
 	for decoder.Len() > 0 {
 		s := stream.subscriptions[peekSubscriptionID(decoder)]
 		if s == nil {
@@ -303,7 +324,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 			s.expiresAt = now.Add(maxSubscriptionIdleTime)
 		}
 		h.mutex.Unlock()
-		err := s.receiver.receivePushes(s, &decoder)
+		err := s.receiver.receivePushes(s, &decoder, behindSince.Sub(processStart))
 		h.mutex.Lock()
 		if err != nil {
 			return err
@@ -313,6 +334,18 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 		stream.builtAt, stream.receivedAt, stream.confirmedAt, stream.heartbeatInterval = stream.clock.builtAt, now, confirmedAt, heartbeat.Interval
 	}
 	return decoder.Err()
+}
+
+// adoptRetention requires the mutex, and releases it for the receivers.
+func (h *pushHub) adoptRetention(stream *pushStream, retention time.Duration) {
+	h.retention.Store(int64(retention))
+	isLowered, subscriptions := retention < stream.retention, slices.Collect(maps.Values(stream.subscriptions))
+	stream.retention = retention
+	h.mutex.Unlock()
+	defer h.mutex.Lock()
+	for index := 0; index < len(subscriptions) && isLowered; index++ {
+		subscriptions[index].receiver.refreshCursors()
+	}
 }
 
 func peekSubscriptionID(decoder wire.Decoder) uint64 { return decoder.ReadUvarint() }

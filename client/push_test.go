@@ -27,6 +27,8 @@ type fakePushes struct {
 	fault func(*fakeNode, *wire.Push) bool
 	// memberCount counts the pairs of a subscription and a shard.
 	memberCount, pushCount int
+	// retention is in each heartbeat.
+	retention time.Duration
 	// lastNodeID sent the last push.
 	lastNodeID uint32
 }
@@ -131,8 +133,11 @@ func (s fakePushServer) PushChanges(stream grpc.BidiStreamingServer[rootdiffv1.P
 		f.runLocked(func() { state.removeMembers(func(wire.PushAddress) bool { return true }) })
 	}()
 	for wait.Sleep(stream.Context(), time.Millisecond) {
-		message := rootdiffv1.Pushes{Pushes: wire.AppendPushHeartbeat(nil, wire.PushHeartbeat{Clock: time.Since(openedAt), Interval: wire.MinPushHeartbeatInterval})}
-		f.runLocked(func() { message.Pushes = state.appendPushes(message.Pushes) })
+		var message rootdiffv1.Pushes
+		f.runLocked(func() {
+			heartbeat := wire.PushHeartbeat{Clock: time.Since(openedAt), Interval: wire.MinPushHeartbeatInterval, Retention: f.pushes.retention}
+			message.Pushes = state.appendPushes(wire.AppendPushHeartbeat(nil, heartbeat))
+		})
 		if len(message.Pushes) > 0 && stream.Send(&message) != nil {
 			break
 		}
@@ -307,7 +312,7 @@ func TestSlowFollowerGetsMergedPushes(t *testing.T) {
 func TestShardWithoutMatchingWritesGetsABatchOnlyAtTheRefresh(t *testing.T) {
 	f := startPushFixture(t, []byte("key"))
 	routing := *f.client.cluster.Load().routing.Load()
-	routing.retentionMargin = time.Hour
+	routing.retention = 24 * time.Hour
 	f.client.cluster.Load().routing.Store(&routing)
 	earlierCount := f.getBatchCount()
 	for index := range 5 {
@@ -331,6 +336,41 @@ func TestShardWithoutMatchingWritesGetsABatchOnlyAtTheRefresh(t *testing.T) {
 		assert.Equal(t, []any{f.fake.shards[0].getCurrent().root.Position, true, 0}, []any{batch.Position, batch.CaughtUp, len(batch.Changes)})
 		assert.Empty(t, f.pageNodeIDs)
 	})
+
+	f.fake.runLocked(func() { f.fake.pushes.retention = routing.retention })
+	putValue(t, f.client, "other", "before the retention is lowered")
+	f.waitForPushedRoot()
+	require.Empty(t, batches)
+	f.fake.runLocked(func() { f.fake.pushes.retention = time.Second })
+	require.Equal(t, batch.Position.Generation+1, receive(t, batches).Position.Generation)
+}
+
+func TestShardsOfAnEndedSubscriptionJoinANewOne(t *testing.T) {
+	t.Parallel()
+	fake, consumer := startFakeCluster(t, 2*maxDenseShardCount), newTestConsumer()
+	fake.runLocked(func() {
+		fake.pushes.isEnabled, fake.pushes.fault = true, func(*fakeNode, *wire.Push) bool { return false }
+	})
+	client := fake.newClient(t, Config{})
+	result, _ := consumer.start(t, client, FollowOptions{Prefixes: [][]byte{[]byte("key")}})
+	consumer.waitUntil(t, result, func() bool { return len(consumer.cursors) == len(fake.shards) })
+	putKeys(t, client, "key", 60, "value")
+	waitUntil(t, "shards are joining", func() (areJoining bool) {
+		fake.runLocked(func() { areJoining = fake.pushes.memberCount > maxDenseShardCount })
+		return areJoining
+	})
+	hub := &client.cluster.Load().pushes
+	hub.mutex.Lock()
+	for _, stream := range hub.streams {
+		for _, s := range stream.subscriptions {
+			s.expiresAt = time.Time{}
+		}
+	}
+	hub.checkAt.Store(1)
+	hub.mutex.Unlock()
+	hub.handleTick(false)
+	fake.runLocked(func() { fake.pushes.fault = nil })
+	consumer.waitForContents(t, result, fake.getContents())
 }
 
 func TestSlowFollowerOfRevertedKeysFallsBackToOneNetDiff(t *testing.T) {

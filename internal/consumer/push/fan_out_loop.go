@@ -34,6 +34,8 @@ type fanOutLoop struct {
 	// activeFeeds include every feed that has a member or a joiner, except for the activated ones.
 	activeFeeds []*feed
 	swept       []*subscriber
+	// maxProgressInterval is that of the last sweep.
+	maxProgressInterval time.Duration
 	// smallPushInterval is the least time between a subscriber's messages unless its pushes are large.
 	smallPushInterval time.Duration
 	// sending alternates with Service.dueSubscribers.
@@ -166,9 +168,9 @@ func (s *Service) runReader(reads *tickReads) {
 // finishTick sweeps if that is due, and sets the status of the tick's messages. It reports whether there are subscriptions.
 func (l *fanOutLoop) finishTick() bool {
 	now := time.Now()
-	isSweepDue := now.Sub(l.sweptAt) >= sweepInterval
+	isSweepDue, retention := now.Sub(l.sweptAt) >= sweepInterval, l.config.GetRetention().Period
 	l.mutex.Lock()
-	status := &nodeStatus{now, min(max(time.Duration(len(l.subscribers))*heartbeatCost, wire.MinPushHeartbeatInterval), maxHeartbeatInterval)}
+	status := &nodeStatus{now, min(max(time.Duration(len(l.subscribers))*heartbeatCost, wire.MinPushHeartbeatInterval), maxHeartbeatInterval), retention}
 	hasSubscriptions := l.subscriptionCount > 0
 	if isSweepDue {
 		l.swept = append(l.swept[:0], l.subscribers...)
@@ -192,7 +194,7 @@ func (l *fanOutLoop) finishTick() bool {
 	})
 	if isSweepDue {
 		l.sweptAt = now
-		l.sweepSubscribers(now, now.Add(sweepInterval-status.heartbeatInterval))
+		l.sweepSubscribers(now, status)
 	}
 	l.status.Store(status)
 	return hasSubscriptions
@@ -210,15 +212,23 @@ func (l *fanOutLoop) renewConfirmation(f *feed) {
 	}
 }
 
-func (l *fanOutLoop) sweepSubscribers(now, heartbeatCutoff time.Time) {
+func (l *fanOutLoop) sweepSubscribers(now time.Time, status *nodeStatus) {
+	heartbeatCutoff := now.Add(sweepInterval - status.heartbeatInterval)
+	// The deadlines of a longer retention period are void.
+	maxInterval := min(max(wire.GetMaxCursorDelay(status.retention), wire.MinProgressInterval), wire.MaxProgressInterval)
+	isLowered := maxInterval < l.maxProgressInterval
+	l.maxProgressInterval = maxInterval
 	for _, swept := range l.swept {
 		progressDueAt := time.Duration(swept.progressDueAt.Load())
 		if progressDueAt == 0 {
 			continue
 		}
+		if isLowered {
+			swept.progressDueAt.CompareAndSwap(int64(progressDueAt), 1)
+		}
 		// A subscriber that is applying requests waits for the next sweep.
-		if now.Sub(swept.openedAt) >= progressDueAt && swept.requestMutex.TryLock() {
-			swept.sendDueProgress(now)
+		if (isLowered || now.Sub(swept.openedAt) >= progressDueAt) && swept.requestMutex.TryLock() {
+			swept.sendDueProgress(now, maxInterval)
 			swept.requestMutex.Unlock()
 		}
 		swept.scheduleHeartbeat(now, heartbeatCutoff)
@@ -227,11 +237,11 @@ func (l *fanOutLoop) sweepSubscribers(now, heartbeatCutoff time.Time) {
 }
 
 // sendDueProgress requires the requestMutex.
-func (s *subscriber) sendDueProgress(now time.Time) {
+func (s *subscriber) sendDueProgress(now time.Time, maxInterval time.Duration) {
 	var earliest time.Duration
 	for _, next := range s.subscriptions {
-		if !now.Before(next.progressDueAt) {
-			next.progressDueAt = now.Add(next.progressInterval - sweepInterval)
+		if delay := next.progressDueAt.Sub(now); delay <= 0 || delay > maxInterval {
+			next.progressDueAt = now.Add(min(next.progressInterval, maxInterval) - sweepInterval)
 			next.sendProgress()
 		}
 		if dueAt := next.progressDueAt.Sub(s.openedAt); earliest == 0 || dueAt < earliest {

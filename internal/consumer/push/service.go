@@ -33,8 +33,9 @@ type Replica struct {
 // Config configures a Service.
 type Config struct {
 	Slots *doorbell.Slots
-	// GetReplica must not block.
-	GetReplica func(shard uint32) (Replica, error)
+	// GetRetention and GetReplica must not block.
+	GetRetention func() wire.RetentionPolicy
+	GetReplica   func(shard uint32) (Replica, error)
 	// Admission sets the tick. It may be nil.
 	Admission *admission.Controller
 	Budget    *admission.Budget
@@ -77,8 +78,8 @@ type Service struct {
 // nodeStatus is what the heartbeats of a tick report. It is immutable.
 type nodeStatus struct {
 	// confirmedAt is the oldest confirmation of a feed that has members.
-	confirmedAt       time.Time
-	heartbeatInterval time.Duration
+	confirmedAt                  time.Time
+	heartbeatInterval, retention time.Duration
 }
 
 // NewService returns an idle Service.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -124,6 +125,7 @@ type testNode struct {
 	shards    [testShardCount]testShard
 	principal auth.Principal
 	listener  *bufconn.Listener
+	retention atomic.Int64
 }
 
 type principalStream struct {
@@ -140,9 +142,11 @@ func (n *testNode) PushChanges(stream grpc.BidiStreamingServer[rootdiffv1.PushRe
 func runNode(t *testing.T, test func(*testing.T, *testNode)) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		n := &testNode{t: t, slots: doorbell.NewSlots(testShardCount), principal: auth.Unrestricted, listener: bufconn.Listen(64 << 10)}
+		n.retention.Store(int64(24 * time.Hour))
 		n.service = NewService(Config{
-			Slots:  n.slots,
-			Budget: admission.NewBudget(admission.BudgetConfig{LimitBytes: 1 << 30, FindConnection: func(_, _ net.Addr) net.Conn { return nil }}),
+			Slots:        n.slots,
+			Budget:       admission.NewBudget(admission.BudgetConfig{LimitBytes: 1 << 30, FindConnection: func(_, _ net.Addr) net.Conn { return nil }}),
+			GetRetention: func() wire.RetentionPolicy { return wire.RetentionPolicy{Period: time.Duration(n.retention.Load())} },
 			GetReplica: func(index uint32) (Replica, error) {
 				shard := &n.shards[index]
 				replica := Replica{Store: shard, Slots: shard, ClockMs: getClockMs(), ConfirmedAt: time.Now()}
@@ -466,6 +470,20 @@ func TestFilterWithoutWritesCostsOnlyHeartbeatsAndProgress(t *testing.T) {
 			require.Equal(t, []int{intervalCount, 0, 0}, []int{actual.pushCount, actual.diffCount, n.shards[actual.address.Shard].oldValueCount})
 		}
 		require.Less(t, c.byteCount, 200*int((intervalCount*progressInterval).Seconds()))
+	})
+}
+
+func TestLoweredRetentionBringsTheProgressForward(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		c := n.startConsumer()
+		actual := c.addShard(c.openSubscription(false, wire.MaxProgressInterval, "unwritten/"), 0, 0, 0)
+		c.waitAndVerify(settleTime)
+		for generation, retention := range []time.Duration{time.Hour, 10 * time.Second, 10 * time.Second} {
+			n.retention.Store(int64(retention))
+			n.publishValue(0, "key", fmt.Sprint(generation), 0)
+			c.waitAndVerify(settleTime)
+			require.Equal(t, []any{retention, []uint64{0, 2, 3}[generation]}, []any{c.heartbeat.Retention, actual.generation})
+		}
 	})
 }
 

@@ -56,7 +56,7 @@ type subscriber struct {
 	// isDue is true from scheduleMessage until the message is sent. blockedAt is when it first could not be, or zero.
 	isDue             bool
 	blockedAt, sentAt time.Time
-	header            [48]byte
+	header            [64]byte
 }
 
 // scheduleMessage requires the mutex.
@@ -134,7 +134,8 @@ func (s *subscriber) sendMessage(smallPushInterval time.Duration) bool {
 		}
 		return true
 	}
-	heartbeat := wire.PushHeartbeat{Clock: now.Sub(s.openedAt) + 1, ConfirmationAge: now.Sub(status.confirmedAt), Interval: status.heartbeatInterval}
+	heartbeat := wire.PushHeartbeat{Clock: now.Sub(s.openedAt) + 1, ConfirmationAge: now.Sub(status.confirmedAt), Interval: status.heartbeatInterval,
+		Retention: status.retention}
 	if !s.confirmedAt.IsZero() {
 		heartbeat.ConfirmationAge = max(heartbeat.ConfirmationAge, now.Sub(s.confirmedAt))
 	}

@@ -27,7 +27,7 @@ func (s pushService) PushChanges(stream grpc.BidiStreamingServer[rootdiffv1.Push
 }
 
 func (n *node) startPushes(slots *doorbell.Slots) {
-	n.pushes = push.NewService(push.Config{Slots: slots, GetReplica: n.getPushReplica, Admission: &n.admission, Budget: n.budget})
+	n.pushes = push.NewService(push.Config{Slots: slots, GetReplica: n.getPushReplica, GetRetention: n.agent.GetRetention, Admission: &n.admission, Budget: n.budget})
 	n.addCleanup(n.pushes.Close)
 }
 

@@ -25,16 +25,25 @@ type PushHeartbeat struct {
 	ConfirmationAge time.Duration
 	// Interval is the time within which the next message is due, while the stream has a subscription.
 	Interval time.Duration
+	// Retention is the cluster's retention period, or 0 if that is unknown.
+	Retention time.Duration
+}
+
+// GetMaxCursorDelay bounds both the progress interval and the time for which a follower withholds an empty batch. Together they fit in the
+// part of the retention margin that a delivered root does not need, so a stored cursor lasts for the retention period after its follower stops.
+func GetMaxCursorDelay(retention time.Duration) time.Duration {
+	return (GetRetentionMargin(retention) - GetRetentionMargin(0)) / 2
 }
 
 // AppendPushHeartbeat appends a packed heartbeat.
 func AppendPushHeartbeat(buffer []byte, h PushHeartbeat) []byte {
-	return AppendUvarints(buffer, uint64(h.Clock), uint64(h.ConfirmationAge.Milliseconds()), uint64(h.Interval.Milliseconds()))
+	return AppendUvarints(buffer, uint64(h.Clock), uint64(h.ConfirmationAge.Milliseconds()), uint64(h.Interval.Milliseconds()), uint64(h.Retention.Milliseconds()))
 }
 
 // ReadPushHeartbeat reads a packed heartbeat.
 func (d *Decoder) ReadPushHeartbeat() PushHeartbeat {
-	return PushHeartbeat{time.Duration(d.ReadUvarint()), time.Duration(d.ReadUvarint()) * time.Millisecond, time.Duration(d.ReadUvarint()) * time.Millisecond}
+	readMilliseconds := func() time.Duration { return time.Duration(d.ReadUvarint()) * time.Millisecond }
+	return PushHeartbeat{time.Duration(d.ReadUvarint()), readMilliseconds(), readMilliseconds(), readMilliseconds()}
 }
 
 // PushAddress names one period for which a shard belongs to a subscription.
