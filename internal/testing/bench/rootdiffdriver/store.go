@@ -75,8 +75,6 @@ func (s *store) startLocalCluster(ctx context.Context, config localcluster.Confi
 	config.Temporary, config.NodeCount, config.ShardCount, config.Proxies = true, spec.NodeCount, spec.ShardCount, spec.NeedsIsolation && !config.PacketFilter
 	config.RepairGrace, config.SlowDiskNodes = spec.RepairGrace, spec.SlowDiskNodes
 	config.Retention = cmp.Or(spec.Retention, config.Retention)
-	// A workload shortens the retention to reach expiry. Erasure keeps the period that it has by default.
-	config.ExtraArguments = append([]string{"--erasure-delay", "24h"}, config.ExtraArguments...)
 	for zone := range spec.ZoneCount {
 		config.Zones = append(config.Zones, fmt.Sprintf("zone%d", zone))
 	}
