@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -24,19 +23,42 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 	}
 }
 
-// takeHealthProbes handles the probes among the messages from a node, and returns the other messages. It runs on
-// the transport's goroutine, so that a node whose workers are blocked still has its peers' figures.
+// healthReply is a healthProbe that a worker must send back. It is never encoded.
+type healthReply struct{ healthProbe }
+
+// maxHealthReplyDelay is the age of a round from which a reply does not wait for its worker.
+const maxHealthReplyDelay = 2 * time.Millisecond
+
+// takeHealthProbes handles the probes among the messages from a node, and returns the messages for the workers. It runs on
+// the transport's goroutine, so that a node whose workers are blocked still has its peers' figures. A reply measures the network,
+// so it shares the packet of the heartbeats' replies only if their worker is about to send that.
 func (h *Host) takeHealthProbes(from NodeID, messages []message) []message {
-	return slices.DeleteFunc(messages, func(m message) bool {
-		probe, isProbe := m.body.(healthProbe)
-		if !isProbe {
-			return false
+	remaining := messages[:0]
+	for _, m := range messages {
+		if probe, isProbe := m.body.(healthProbe); isProbe {
+			reply := h.config.Health.HandleProbe(from, h.scheduler.getTime(), probe)
+			if reply == nil {
+				continue
+			}
+			if !h.getWorker(m.group).isResponsive() {
+				h.config.Transport.Send(from, transport.Control, appendMessage(nil, newHealthReply(m, reply)))
+				continue
+			}
+			m.body = healthReply{reply}
 		}
-		if reply := h.config.Health.HandleProbe(from, h.scheduler.getTime(), probe); reply != nil {
-			h.config.Transport.Send(from, transport.Control, appendMessage(nil, message{group: m.group, from: m.to, to: m.from, body: healthProbe(reply)}))
-		}
-		return true
-	})
+		remaining = append(remaining, m)
+	}
+	return remaining
+}
+
+func newHealthReply(probe message, payload healthProbe) message {
+	return message{group: probe.group, from: probe.to, to: probe.from, body: payload}
+}
+
+// isResponsive is safe for concurrent use.
+func (w *worker) isResponsive() bool {
+	startedAt := timestamp(w.roundStartedAt.Load())
+	return !w.isBatching() && (startedAt == 0 || w.host.getTimestamp()-startedAt < timestamp(maxHealthReplyDelay))
 }
 
 // operation is a pass through a stage that has not ended.
@@ -53,12 +75,18 @@ func (w *worker) beginOperation(stage observer.Stage, now timestamp) operation {
 // beginRound records how late the round starts, and returns the round as an operation.
 func (w *worker) beginRound() operation {
 	now := w.host.getTimestamp()
+	w.roundStartedAt.Store(int64(now))
 	if len(w.replicas) > 0 && w.nextTickAt != 0 {
 		lateness := time.Duration(now - max(w.nextTickAt, w.deferredUntil))
 		w.host.config.Health.ObserveLateness(lateness)
 		w.recordLateness(now, lateness)
 	}
 	return w.beginOperation(observer.RoundStage, now)
+}
+
+func (w *worker) endRound(round operation) {
+	w.roundStartedAt.Store(0)
+	w.endOperation(round)
 }
 
 // endOperation may run on any goroutine.

@@ -142,6 +142,9 @@ func TestNodeWithBlockedWorkersStaysUnhealthy(t *testing.T) {
 	monitor := p.monitor
 	monitor.Begin(health.Process, p.getTime())
 	p.areWorkersBlocked = true
+	for _, w := range p.host.workers {
+		w.beginRound()
+	}
 	for second := range 20 {
 		s.runFor(time.Second)
 		monitor.Update(p.getTime()) // The server does this too.

@@ -37,6 +37,8 @@ type worker struct {
 	host        *Host
 	wakeSignal  chan struct{}
 	batchWindow atomic.Int64
+	// roundStartedAt is a timestamp, or 0 between rounds.
+	roundStartedAt atomic.Int64
 
 	inboxMutex         sync.Mutex // Guards the fields below.
 	inbox              []event
@@ -144,7 +146,7 @@ func (w *worker) runRound() (deadline timestamp) {
 			w.host.fail(failure.err)
 		}
 	}()
-	defer w.endOperation(w.beginRound())
+	defer w.endRound(w.beginRound())
 	w.roundNumber++
 	w.runDeferredTicks()
 	w.handleInbox()

@@ -191,10 +191,14 @@ func (s *supervisor) watchSession() bool {
 	var silence rpc.SilenceDetector
 	healthyTicks, ticksPerWake := 0, 1
 	setTicksPerWake := func(count int) {
-		if count != ticksPerWake {
-			ticksPerWake = count
-			s.ticker.Reset(time.Duration(count) * tickInterval)
+		if interval := time.Duration(count) * tickInterval; count > 1 {
+			// Heartbeats follow the same grid of the wall clock, so idle links add no wake-up of the process.
+			now := time.Now()
+			s.ticker.Reset(now.Add(interval * 3 / 2).Truncate(interval).Sub(now))
+		} else if count != ticksPerWake {
+			s.ticker.Reset(interval)
 		}
+		ticksPerWake = count
 	}
 	defer setTicksPerWake(1)
 	s.isSuspect = false
