@@ -28,7 +28,7 @@ type Appender struct {
 	isDirect bool
 	// lastBlock holds the data from offset on.
 	lastBlock []byte
-	offset int64
+	offset    int64
 }
 
 // NewAppender takes ownership of file, a handle that nothing else uses. prefix is the file's data so far.
