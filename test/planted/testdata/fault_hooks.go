@@ -271,7 +271,11 @@ func (f *volatileFile) saveUndoRecord(offset int64, length int) {
 	d := f.disk
 	file := d.files[f.inode]
 	if file == nil {
-		descriptor, err := syscall.Dup(int(f.Fd()))
+		// A duplicate would share O_DIRECT, and refuse unaligned reads and writes. Systems without /proc lack that flag too.
+		descriptor, err := syscall.Open(fmt.Sprint("/proc/self/fd/", f.Fd()), syscall.O_RDWR|syscall.O_CLOEXEC, 0)
+		if err != nil {
+			descriptor, err = syscall.Dup(int(f.Fd()))
+		}
 		mustSucceed(err)
 		file = &dirtyFile{descriptor: descriptor}
 		d.files[f.inode] = file
