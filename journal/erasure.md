@@ -24,4 +24,4 @@ A model test passed with 100 seeds. `TestDeletedValueLeavesEveryFile` searches t
 
 ## What remains
 
-The cost of a short delay on a large, busy cluster has not been measured. The benchmarks shorten the retention to age their shards, and pass `--erasure-delay 24h` to keep the default's cost.
+The cost of a short delay on a large, busy cluster has not been measured. The benchmarks run with the default, which equals their shortened retention.
