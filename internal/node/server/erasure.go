@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
@@ -17,8 +18,8 @@ import (
 
 const (
 	minErasureDelay = 5 * time.Second
-	// A store erases a value within two periods of its expiry, which leaves a fifth of the delay for the merges.
-	storePeriodPercent = 40
+	// A store erases a value within storeWaitPercent of the delay after its expiry, which leaves the rest for the merges.
+	storeWaitPercent = 80
 	// The log erases an entry within three periods of its write, or else soon after minAbsenceTimeout.
 	logPeriodPercent = 25
 	// minAbsenceTimeout is for how long at least the log keeps the entries that another member lacks, since a snapshot costs far more.
@@ -56,7 +57,9 @@ func (e *eraser) getDelay() time.Duration {
 	return cmp.Or(e.node.config.ErasureDelay, max(retention, minErasureDelay))
 }
 
-func (e *eraser) getStorePeriod() time.Duration { return e.getDelay() / 100 * storePeriodPercent }
+func (e *eraser) getStorePeriod() time.Duration {
+	return e.getDelay() / 100 * storeWaitPercent / (history.ErasureLagPeriods + 1)
+}
 
 func (e *eraser) getLogPeriod() time.Duration {
 	return e.getDelay()/100*logPeriodPercent + e.node.agent.GetRetention().Period/100*logPeriodPercent
@@ -139,7 +142,7 @@ func (e *eraser) getOverdueTime() (overdue time.Duration) {
 	if dueAt := e.logDueAt.Load(); dueAt != nil {
 		overdue = max(time.Since(*dueAt), 0)
 	}
-	mergeTime := e.getDelay() - 2*e.getStorePeriod()
+	mergeTime := e.getDelay() / 100 * (100 - storeWaitPercent)
 	for _, replica := range e.node.shards.ListReplicas() {
 		overdue = max(overdue, replica.GetStore().GetErasureAge()-mergeTime)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,19 +23,29 @@ type erasureState struct {
 	checkpointNumber atomic.Uint32
 	// requiredAt is when requiredMs last rose above erasedMs.
 	requiredAt atomic.Pointer[time.Time]
-	// nextRequiredMs is nil before the first AdvanceErasure.
-	nextRequiredMs atomic.Pointer[uint64]
+	// targetMs is the limit of the last erasure that found garbage. It belongs to the store's maintenance.
+	targetMs uint64
+	periodMs atomic.Uint64
+	// horizonsMs has the horizons of the last calls of AdvanceErasure, oldest first, and belongs to its caller.
+	horizonsMs []uint64
 }
 
-// AdvanceErasure must be called once per period. It starts to erase what had expired at the previous call.
+// ErasureLagPeriods is the number of periods for which an expired root may wait for the ordinary merges.
+const ErasureLagPeriods = 15
+
+// AdvanceErasure must be called once per period. It starts to erase what had expired ErasureLagPeriods calls ago.
 func (s *Store) AdvanceErasure(period time.Duration) {
-	state, horizonMs := &s.erasure, s.horizonMs.Load()
-	requiredMs := horizonMs - min(horizonMs, uint64(period.Milliseconds()))
-	if previous := state.nextRequiredMs.Swap(&horizonMs); previous != nil {
-		requiredMs = *previous
-	} else if !s.HasSupersededRoots() { // The horizon has stood still for an unknown time.
-		requiredMs = horizonMs
+	state, horizonMs, periodMs := &s.erasure, s.horizonMs.Load(), uint64(period.Milliseconds())
+	for len(state.horizonsMs) < ErasureLagPeriods {
+		ageMs := periodMs * uint64(ErasureLagPeriods-len(state.horizonsMs))
+		if !s.HasSupersededRoots() { // The horizon has stood still for an unknown time.
+			ageMs = 0
+		}
+		state.horizonsMs = append(state.horizonsMs, horizonMs-min(horizonMs, ageMs))
 	}
+	requiredMs := state.horizonsMs[0]
+	state.horizonsMs = append(state.horizonsMs[1:], horizonMs)
+	state.periodMs.Store(periodMs)
 	if state.requiredMs.Load() <= state.erasedMs.Load() {
 		state.requiredAt.Store(new(time.Now()))
 	}
@@ -60,6 +71,13 @@ func (s *Store) isErasureDue() bool {
 func (s *Store) NeedsErasureCheckpoint() bool {
 	number, current := s.erasure.checkpointNumber.Load(), s.view.Load()
 	return number > 0 && !s.HasPendingCheckpoint() && current.findCheckpointBefore(current.active.Number).Number < number
+}
+
+// isCheckpointDueForErasure keeps the checkpoints of a busy store closer than the lag of its erasure. One has then always
+// expired in time, and a snapshot of it replaces the history before it. Any other erasure copies each value three times.
+func (s *Store) isCheckpointDueForErasure() bool {
+	lagMs := float64(ErasureLagPeriods * s.erasure.periodMs.Load())
+	return lagMs > 0 && float64(s.active.ClockMs-s.view.Load().findCheckpointBefore(s.active.Number).ClockMs) >= lagMs*(1+s.checkpointJitter/2)/2
 }
 
 // mayHaveValues is false for the output of a compaction of merged segments.
@@ -126,9 +144,14 @@ func (s *Store) runErasureStep(current *view) (hasWorked bool, err error) {
 	}
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), batchJitter: 1}
 	p.horizonMs, p.holds = s.getStoredRetention()
-	limitMs := min(s.erasure.requiredMs.Load(), p.horizonMs)
+	limitMs := min(max(s.erasure.requiredMs.Load(), s.erasure.targetMs), p.horizonMs)
 	r := s.acquireReader(current)
 	garbage, err := r.findGarbage(limitMs, p.holds)
+	if err == nil && garbage != (garbageExtent{}) && s.erasure.targetMs <= s.erasure.erasedMs.Load() {
+		limitMs = p.selectErasureTarget(limitMs)
+		s.erasure.targetMs = limitMs
+		garbage, err = r.findGarbage(limitMs, p.holds)
+	}
 	r.release()
 	if err != nil {
 		return false, err
@@ -162,6 +185,17 @@ func (s *Store) runErasureStep(current *view) (hasWorked bool, err error) {
 	}
 	defer s.environment.reservedDiskBytes.Add(-int64(task.outputBytes))
 	return true, s.runMerge(current, task)
+}
+
+// selectErasureTarget returns how far to erase once requiredMs needs it: as far as possible, so that the next erasure is a whole
+// lag away. It stops at the last expired checkpoint if a snapshot of that suffices.
+func (p *mergePlanner) selectErasureTarget(requiredMs uint64) uint64 {
+	for _, file := range slices.Backward(p.getRetainedFiles()) {
+		if end := &file.End; end.IsCheckpoint && end.ClockMs >= requiredMs && p.isExpired(end) && !p.holds.startsBefore(end.Root.Generation) {
+			return end.ClockMs
+		}
+	}
+	return p.horizonMs
 }
 
 // planErasureMerge merges the segments up to a checkpoint, and then the garbage into the base. It returns the zero value after that.

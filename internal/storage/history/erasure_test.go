@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -55,8 +57,9 @@ func TestErasureLeavesOnlyRetainedValues(t *testing.T) {
 func (h *harness) runErasure() {
 	h.horizonMs++
 	h.store.SetHorizon(h.horizonMs)
-	h.store.AdvanceErasure(0)
-	h.store.AdvanceErasure(0)
+	for range ErasureLagPeriods + 1 {
+		h.store.AdvanceErasure(0)
+	}
 	for attempt := 0; h.store.isErasureDue(); attempt++ {
 		require.Less(h.t, attempt, 3)
 		require.NoError(h.t, h.store.compact())
@@ -100,4 +103,29 @@ func (h *harness) checkTracedValues(traced []string) (erasedCount int) {
 	}
 	require.Positive(h.t, foundCount, "the search finds no retained value either")
 	return erasedCount
+}
+
+// The store is written for ten retention periods, each as long as the erasure delay.
+func TestErasureOfABusyStoreNeedsOnlySnapshots(t *testing.T) {
+	const retentionMs, periodMs = 20_000, 1000
+	limits := defaultPolicy
+	limits.maintenanceInterval, limits.maxMemtableRoots, limits.minGarbageBytes = time.Hour, 1<<20, 1<<30
+	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 5000)
+	w.isUniform = true
+	w.loadKeys()
+	for clockMs := uint64(0); clockMs < 10*retentionMs; {
+		w.write(1)
+		if clockMs = w.store.view.Load().active.ClockMs; clockMs%periodMs != 0 {
+			continue
+		}
+		w.flush()
+		w.store.SetHorizon(clockMs - min(clockMs, retentionMs))
+		w.store.AdvanceErasure(periodMs * time.Millisecond)
+		require.NoError(t, w.store.compact())
+		current := w.store.view.Load()
+		require.Zero(t, w.store.GetErasureAge())
+		require.Less(t, clockMs-current.getBoundary(current.getMergedNumber()).ClockMs, uint64(2*retentionMs))
+		require.False(t, slices.ContainsFunc(current.runs, func(run *runFile) bool { return run.RootCount > 0 }), "at %d ms", clockMs)
+	}
+	require.LessOrEqual(t, w.store.environment.Stats().MergeCount, uint64(16))
 }

@@ -176,7 +176,7 @@ func (s *Store) isCheckpointDue() bool {
 	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.checkpointJitter*float64(limits.maxIntervalSegments) ||
 		float64(s.interval.payloadBytes) >= s.checkpointJitter*float64(limits.checkpointRatio)*float64(s.tree.DirtyBytes()) ||
-		s.isPeriodicCheckpointDue()
+		s.isPeriodicCheckpointDue() || s.isCheckpointDueForErasure()
 }
 
 // needsPeriodicCheckpoint requires s.mutex, as does isPeriodicCheckpointDue.

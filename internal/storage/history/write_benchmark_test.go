@@ -73,7 +73,7 @@ func (w *datasetWriter) finishMerges() {
 
 // BenchmarkWritePath reports the CPU time of a write on one replica, with its flushes and merges. "peak" is a
 // third of a node of that workload, of whose stores a third serve live diffs with old values. "sustained" has its shards at
-// 750,000 writes/s with a retention of 60 s, and no diffs. "aged" is a real-size shard.
+// 750,000 writes/s with a retention and an erasure delay of 60 s, and no diffs. "aged" is a real-size shard.
 // Give -benchtime a count, such as 6000000x. In a CPU profile the measured part has the label phase=write.
 func BenchmarkWritePath(b *testing.B) {
 	goheap.AdviseHugePages(3 << 30)
@@ -129,6 +129,9 @@ func BenchmarkWritePath(b *testing.B) {
 				w.publish()
 				if clockMs := w.store.view.Load().active.ClockMs; shape.retentionMs > 0 {
 					w.store.SetHorizon(clockMs - min(clockMs, shape.retentionMs))
+					if periodMs := shape.retentionMs * 4 / 5 / (ErasureLagPeriods + 1); clockMs%periodMs == 0 {
+						w.store.AdvanceErasure(time.Duration(periodMs) * time.Millisecond)
+					}
 				} else if storeIndex%3 == 2 {
 					w.sumPages(DiffRequest{From: new(w.getRoot(1)), To: w.getRoot(0), OldValues: true})
 				}
