@@ -9,6 +9,7 @@ import (
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -419,7 +420,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	}
 	f.handleBatch(w, shard, page, startedAt)
 	if f.options.ReuseBytes {
-		rpc.RecycleBuffer(call.buffer)
+		recycle.RecycleBuffer(call.buffer)
 	}
 }
 
