@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -205,6 +207,31 @@ func TestDrainSendsTheQueuedMessages(t *testing.T) {
 		}
 		require.ErrorIs(t, serverChannel.Send(nil, true), errTestEnded)
 	})
+}
+
+// failingSocket fails its writes, but not its reads, once isFailing is set.
+type failingSocket struct {
+	net.Conn
+	isFailing atomic.Bool
+}
+
+func (s *failingSocket) Write(data []byte) (int, error) {
+	if s.isFailing.Load() {
+		return 0, syscall.ENOBUFS
+	}
+	return s.Conn.Write(data)
+}
+
+func TestFailedWriteEndsTheConnection(t *testing.T) {
+	clientSocket, serverSocket := openSockets(t)
+	failing := &failingSocket{Conn: clientSocket}
+	client, server := startEnd(t, Client, failing, keepPlaintext), startEnd(t, Server, serverSocket, keepPlaintext)
+	waitUntil(t, func() bool { return client.isFramed.Load() && server.isFramed.Load() })
+	channel, _ := openChannels(t, client, server, 1, nil)
+	failing.isFailing.Store(true)
+	waitUntil(t, func() bool { return errors.Is(channel.Send(nil, true), syscall.ENOBUFS) })
+	<-client.isDone
+	require.Error(t, client.readErr)
 }
 
 func TestHandlerErrorEndsTheDelivery(t *testing.T) {

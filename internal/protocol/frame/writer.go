@@ -2,13 +2,17 @@ package frame
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"sync"
+	"time"
 )
 
-// fairChunkBytes is what a channel with a queue sends in its turn.
-const fairChunkBytes = 16 << 10
+const (
+	// fairChunkBytes is what a channel with a queue sends in its turn.
+	fairChunkBytes = 16 << 10
+	// lastReadTimeout is the time after a failed write in which the peer's reason can still be read.
+	lastReadTimeout = time.Second
+)
 
 // writer orders the frames of gRPC and of the channels. Whoever adds frames also writes them, unless runBacklog is running.
 type writer struct {
@@ -87,14 +91,11 @@ func (w *writer) writeControl(frameType byte, channelID uint32, creditBytes int)
 	w.flushOutput()
 }
 
-// failLocked leaves it to gRPC's reader to end the connection, since that may yet get the peer's reason. A failed socket wakes it.
+// failLocked makes gRPC's reader end the connection, also if the socket has survived err.
 func (w *writer) failLocked(err error) {
-	if w.err != nil {
-		return
-	}
-	w.err = err
-	if errors.Is(err, errBacklogFull) {
-		go w.connection.socket.Close()
+	if w.err == nil {
+		w.err = err
+		_ = w.connection.socket.SetReadDeadline(time.Now().Add(lastReadTimeout)) // It fails only if the socket is closed.
 	}
 }
 
