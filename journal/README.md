@@ -101,6 +101,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Runtime tuning](runtime-tuning.md): the Go runtime at peak load.
 - [A hot shard's tail](hot-shard-tail.md): write latency beside many subscribers.
 - [Idle cost](idle-cost.md): CPU and latency in a quiet cluster.
+- [Many nodes](many-nodes.md): a window from the shards' rate, copysets and idle wake-ups.
 - [Scale](scale.md): 1,000 nodes under load.
 
 ## Benchmarks
