@@ -284,3 +284,26 @@ func TestKilledLeaderIsReplacedWithinOneTick(t *testing.T) {
 		s.runUntil(tickInterval+20*time.Millisecond, fmt.Sprint("a leader with seed ", seed), func() bool { return s.findLeader(0) != 0 })
 	}
 }
+
+func TestReadsThatWaitForAKilledLeaderEndWithTheElection(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newSimulator(t, seed, 3)
+		s.isBusy = seed%2 == 0
+		s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+		s.startLoad(10 * time.Millisecond)
+		s.runFor(time.Second + s.drawDuration(heartbeatInterval))
+		s.kill(1)
+		pendingCount := 0
+		for range 10 {
+			for _, r := range s.listReplicas(0) {
+				pendingCount++
+				s.submitRead(r, func(err error) {
+					require.NoError(t, err)
+					pendingCount--
+				})
+			}
+			s.runFor(2 * time.Millisecond)
+		}
+		s.runUntil(2*tickInterval, fmt.Sprint("all reads with seed ", seed), func() bool { return pendingCount == 0 })
+	}
+}
