@@ -10,7 +10,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Storing a day of roots](history-storage.md): change sets and checkpoints.
 - [Checkpoint layout](checkpoint-layout.md): storing tree nodes as deltas.
 - [History in key order](sorted-history.md): runs, merges and expiry.
-- [Trees beyond memory](trees-beyond-memory.md): eviction and its cost.
+- [Trees in arenas](tree-arena.md): applying a write at twice its roofline.
+- [Trees beyond memory](trees-beyond-memory.md): eviction, and one read per leaf.
 - [Storage costs](storage-costs.md): flushes, back-pressure and the sizing coefficients.
 - [The write-ahead log](write-ahead-log.md): one log for all Raft groups of a node.
 - [Idempotency keys](idempotency-keys.md): keeping them at the full write rate.

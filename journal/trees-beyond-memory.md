@@ -166,3 +166,51 @@ Trees that do not fit cost CPU, and a read of 4 KiB for each leaf that a write h
 If the page cache cannot hold the leaves either (about 60 bytes per key, and two to three times that with outdated records), the disk must sustain those random reads.
 
 Loading such a shard in random order takes about ten times the CPU of key order.
+
+## One read per leaf
+
+### Problem
+
+Ten billion records need 16 bytes of memory each instead of 105, with the leaves on the device. The figures above all had a warm page cache. `BenchmarkApply/real/uncached` removes the segment files from it after each root:
+one real-size shard, half Zipf and half uniform keys, entries of 40 writes. A write took 168–239 µs, and 71–91 µs of CPU. A miss read a stored delta and then its base, an entry's misses waited for each other, and so did the neighbors of a moved boundary.
+
+### Roofline
+
+The internal nodes take 7 bytes per key, which leaves 100 bytes per leaf and a cache of 5,000 leaves. About 0.7 writes in one then miss. `experiments/leaf-reads` measures a read of one block from this virtual machine's device, in batches of 30:
+
+| Method | CPU µs | Elapsed µs |
+|---|--:|--:|
+| `pread`, one after the other | 52–59 | 206–259 |
+| **`readahead` for the batch, then `pread`** | 12.4–13.4 | 25–29 |
+| `io_submit` with `O_DIRECT` | 5.8–6.5 | 21–27 |
+
+### Design
+
+- **A delta stays in memory after a checkpoint has written it**, so a miss reads only the base.
+- **A leaf whose delta does not fit is written in full**, while it is still loaded. The number of changes that qualifies falls as the deltas fill their memory, and settles where every leaf has room.
+- **A batch starts all its reads before it waits for one**, including those of neighbors.
+- **A mask in the parent marks the deltas**, so the clock hand skips them without a cache miss. It had read about 50 of them for each leaf that it evicted.
+- A lookup evicts only after 1/32 of growth. Otherwise the publish does, which can write nodes and needs none of the leaves.
+
+### Results
+
+Per write and replica. The first figure of a pair is from a run alone, where "before" already had [the arena](tree-arena.md), and the second from a run of both side by side, where "before" had neither that nor the cheaper storage of values. The device was shared with other work.
+
+| | CPU µs before | CPU µs after | Blocks read before | Blocks read after | Bytes written before | Bytes written after |
+|---|--:|--:|--:|--:|--:|--:|
+| All in memory | 2.9, 5.2 | 3.3 | | | | |
+| 16 bytes per key, page cache | 12.6, 16.0 | 10.9, 10.6 | 1.7, 1.4 | 0.95, 0.94 | 833, 826 | 445, 388 |
+| 16 bytes per key, device | 71, 91 | **23, 28** | 1.7, 2.2 | 1.15, 1.16 | 1,941, 1,463 | 522, 627 |
+
+From the device a write now takes 30 and 57 µs of elapsed time. Blocks exceed misses because a record can cross a boundary, and they include the reads of merges. The bytes written include checkpoints, which follow the elapsed time.
+`BenchmarkBeyondMemory` at 3 and 6 times the budget wrote 25–36% fewer bytes for loads and uniform keys, and 2–4% more for Zipf keys. That comparison includes the cheaper storage too. At 30 times, where no delta fits, the CPU and the reads stayed within 20%.
+
+**The target of 10 µs more per write is met from the page cache (7.5), and missed from the device (20–25).** The kernel takes about 12 of those.
+
+### Not built
+
+- **Direct reads** would save about 6 µs, and keep the leaves out of the page cache. But a node whose leaves do fit there would then pay a device read for each of them, so it would need to predict the cache.
+  They also need a second descriptor per file, and a path beside the filesystem interface, which the simulation and the health monitor use.
+- **Starting the reads when the entry is appended** saves no CPU, and adds a second decoding and descent, about 1 µs. It would hide the wait of an entry's batch, measured as 0.3–1.1 ms, in a commit of 20 ms.
+  That matters only if one shard's entries follow each other faster than the device answers.
+- A cluster has not run at this budget with a cold page cache.

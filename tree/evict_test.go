@@ -159,8 +159,8 @@ func TestTreeRejectsLeafWithWrongHash(t *testing.T) {
 	}
 }
 
-// Two edits of a batch reach the same pending delta here. The race detector reports it if the second
-// reads that node after the first has recycled it.
+// Two edits of a batch reach the same pending delta here. The race detector reports it if the trees
+// share memory through their pooled editors and loaders.
 func TestTreesShareNoRecycledLeaf(t *testing.T) {
 	var group sync.WaitGroup
 	for seed := range uint64(8) {
