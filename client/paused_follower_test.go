@@ -49,7 +49,8 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			virtualtime.RunTest(t, func(t *testing.T) {
-				stream := &pushStream{nodeID: 1, cancel: func() {}, subscriptions: map[uint64]*pushSubscription{}}
+				isCancelled := false
+				stream := &pushStream{nodeID: 1, cancel: func() { isCancelled = true }, subscriptions: map[uint64]*pushSubscription{}}
 				cluster := &cluster{shardCount: 1, nodes: map[uint32]*node{1: {movedError: errClosed}}}
 				cluster.client = &Client{pool: rpc.NewPool()}
 				cluster.routing.Store(&routingTable{retention: scenario.retention})
@@ -76,6 +77,7 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 				err := hub.deliverMessage(stream, encoded)
 				require.Equal(t, scenario.expectsEnd, received.pushCount == 0)
 				require.Equal(t, scenario.expectsEnd, err != nil || received.endCount == 1)
+				require.Equal(t, scenario.expectsEnd, err != nil || isCancelled, "the node's stream ends")
 			})
 		})
 	}

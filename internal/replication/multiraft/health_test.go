@@ -94,7 +94,12 @@ func (s *simulator) countElections() (count uint64) {
 }
 
 func TestHalfDeadNodeLosesItsLeadersUntilItRecovers(t *testing.T) {
-	for name, fault := range halfDeadFaults {
+	faults := maps.Clone(halfDeadFaults)
+	// A sync takes 30 to 90 ms, so the mean and most syncs are below the limit of about 67 ms.
+	faults["intermittently slow disk"] = halfDeadFault{"syncing the log", func(s *simulator, node *simulatedNode, duration time.Duration) {
+		setFor(s, duration, &node.syncDuration, 60*time.Millisecond, 2*time.Millisecond)
+	}}
+	for name, fault := range faults {
 		for _, nodeCount := range []int{3, 7} {
 			t.Run(fmt.Sprintf("%s/%d nodes", name, nodeCount), func(t *testing.T) {
 				t.Parallel()
