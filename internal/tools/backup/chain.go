@@ -55,7 +55,7 @@ func (l link) openParent(ctx context.Context, config S3Config) (parent link, err
 	}
 	parent.Manifest, err = readManifest(ctx, parent.location)
 	switch {
-	case errors.Is(err, errNoBackup):
+	case errors.As(err, new(noBackupError)):
 		return parent, fmt.Errorf("%w: %s does not exist", ErrDamaged, parent.location.describe(""))
 	case err != nil:
 		return parent, err

@@ -17,7 +17,7 @@ type location interface {
 	describe(name string) string
 	// getURL returns the absolute URL, without symbolic links.
 	getURL() (*url.URL, error)
-	// listFiles returns the size of each file by name, and nothing for a location that does not exist.
+	// listFiles returns the size of each file by name, and nil for a directory that does not exist.
 	listFiles(ctx context.Context) (map[string]int64, error)
 	// readAt fills buffer, unless the file ends first. It fails with fs.ErrNotExist for a missing file.
 	readAt(ctx context.Context, name string, buffer []byte, offset int64) (byteCount int, err error)

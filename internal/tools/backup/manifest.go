@@ -166,8 +166,10 @@ func (m *Manifest) validate() error {
 	return nil
 }
 
-// errNoBackup is wrapped by the error for a location without any file.
-var errNoBackup = errors.New("it has no files")
+// noBackupError is the error for a location without any file.
+type noBackupError struct{ error }
+
+func (e noBackupError) Unwrap() error { return e.error }
 
 func readManifest(ctx context.Context, source location) (*Manifest, error) {
 	path := source.describe(manifestFileName)
@@ -193,7 +195,8 @@ func readManifest(ctx context.Context, source location) (*Manifest, error) {
 }
 
 func explainUnreadableManifest(ctx context.Context, source location, cause error) error {
-	if _, isLocal := source.(directory); !isLocal && !errors.Is(cause, fs.ErrNotExist) {
+	_, isLocal := source.(directory)
+	if !isLocal && !errors.Is(cause, fs.ErrNotExist) {
 		return cause
 	}
 	files, err := source.listFiles(ctx)
@@ -203,7 +206,11 @@ func explainUnreadableManifest(ctx context.Context, source location, cause error
 	case !errors.Is(cause, fs.ErrNotExist):
 		return cause
 	case len(files) == 0:
-		return fmt.Errorf("%w: %w", apierror.New(apierror.InvalidArgument, "%s is not a backup", source.describe("")), errNoBackup)
+		reason := "it has no files"
+		if isLocal && files == nil {
+			reason = "the path does not exist, so it is not a directory"
+		}
+		return noBackupError{apierror.New(apierror.InvalidArgument, "%s is not a backup: %s", source.describe(""), reason)}
 	}
 	return fmt.Errorf("%w: %s does not exist", ErrDamaged, source.describe(manifestFileName))
 }
