@@ -33,6 +33,9 @@ A peer that Raft would not send to, such as a dead one, is skipped, so a failure
 
 **The assertion found one bug.** A sync raised the durable index, a response in the same batch ended the path, and the replay committed an entry that the replica had not.
 
+**It missed another, which 3 of 1,500 fault schedules found.** I had argued that a replay's output holds no snapshot request, since a skipped peer is paused. A later change also skipped a silent peer that was not.
+Raft then waited without end for a snapshot that nobody sent. A replay now reports it as failed.
+
 ## Measurements
 
 The full `peak` with 3 million records on 32 cores (EPYC), 7–10 s, with switches in one build. Each figure is one run.

@@ -124,14 +124,19 @@ func (r *replica) leaveFastPath() {
 			"group %d: expected term %d, commit index %d and leader %d after the fast path, actual %d, %d and %d",
 			r.slot.id, r.term, r.commitIndex, r.leader, status.GetTerm(), status.GetCommit(), status.Lead)
 	}
+	r.discardReady()
+}
+
+// discardReady ends a replay. Raft tolerates the loss of any message, except that it waits for the result of a snapshot.
+func (r *replica) discardReady() {
 	ready := r.node.Ready()
-	if len(ready.Entries) == 0 {
-		return
-	}
-	invariants.Assertf(ready.Entries[0].GetIndex() > r.durableIndex && ready.Entries[len(ready.Entries)-1].GetIndex() == r.lastEntry.index,
+	hasUnsyncedEntries := len(ready.Entries) > 0
+	invariants.Assertf(!hasUnsyncedEntries || ready.Entries[0].GetIndex() > r.durableIndex && ready.Entries[len(ready.Entries)-1].GetIndex() == r.lastEntry.index,
 		"Raft's unstable entries differ from those of the fast path")
 	for _, m := range ready.Messages {
-		if m.GetType() == pb.MsgStorageAppend {
+		if m.GetType() == pb.MsgSnap {
+			r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+		} else if m.GetType() == pb.MsgStorageAppend && hasUnsyncedEntries {
 			r.respondWhenDurable(m.Responses)
 		}
 	}

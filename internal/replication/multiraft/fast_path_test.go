@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/replication/transport"
 )
 
 // writeInRounds submits a write for each of count batch windows, and waits for all.
@@ -96,4 +98,24 @@ func TestSimulationWithReplaysIntoRaft(t *testing.T) {
 			f.injectFaultsAndVerify()
 		})
 	}
+}
+
+// The follower answers only Raft's heartbeats, so it is not live, and the fast path skips it although Raft would probe it.
+func TestSnapshotRequestDuringAReplayIntoRaftIsNotLost(t *testing.T) {
+	s := newSimulator(t, 1, 3)
+	s.retentionBytes, s.maxLogBytes = 32<<10, 64<<10
+	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
+	stopLoad, leader := s.startLoad(5*time.Millisecond), s.findReplica(1, 0)
+	s.runFor(time.Second)
+	isTruncated := func() bool { return leader.getBaseIndex() > s.findReplica(3, 0).lastEntry.index }
+	s.dropMessage = func(m message) bool {
+		body, isRaft := m.body.(raftMessage)
+		return m.to == 3 && (!isRaft || body.GetType() != pb.MsgHeartbeat) || m.from == 3 && isTruncated()
+	}
+	peerHandler{leader.worker.host}.HandlePeerEvent(3, transport.PeerUnreachable)
+	s.runUntil(time.Minute, "the log lacks the follower's entries", isTruncated)
+	s.runFor(time.Second)
+	stopLoad()
+	s.dropMessage = nil
+	s.verifyConvergence()
 }
