@@ -112,6 +112,7 @@ func TestSnapshotRequestDuringAReplayIntoRaftIsNotLost(t *testing.T) {
 		body, isRaft := m.body.(raftMessage)
 		return m.to == 3 && (!isRaft || body.GetType() != pb.MsgHeartbeat) || m.from == 3 && isTruncated()
 	}
+	s.runFor(tickInterval) // An acknowledgement in flight would end the probing.
 	peerHandler{leader.worker.host}.HandlePeerEvent(3, transport.PeerUnreachable)
 	s.runUntil(time.Minute, "the log lacks the follower's entries", isTruncated)
 	s.runFor(time.Second)
