@@ -68,12 +68,23 @@ With validation and the answer that is about 2.1 µs, without sockets and gets.
 
 **The goal of 3 µs for the writers' process was missed.** Of the 4.4, queueing in the client takes 1.0, gets with their goroutines 0.9, drawing and values 0.9, sending and receiving 0.8, and callbacks, tracking and reports 0.8.
 
+## Latency and the hot shard
+
+On 32 quiet cores, 22b6ef1c alternated with 2528c629, which also has the frames, the arena trees and Raft's fast path. The phases lasted 3 to 4 s.
+
+| | Before | After |
+|---|---|---|
+| `quiet`: write p50; p99, ms | 2.6, 2.5, 2.6; 5.4, 6.2, 7.0 | 2.0, 2.3, 2.4; 4.4, 5.4, 5.3 |
+| `hot-shard` with subscribers: write p50; p99, ms | 3.4, 3.4, 3.8; 8.1, 7.3, 9.2 | 3.0, 3.1, 3.2; 6.5, 6.2, 6.6 |
+| `hot-shard`: ceiling, thousands per second | 274, 346, 301 | 403, 447, 396 |
+
 ## The write gap after a kill
 
 Timestamps of each new leader's election, first write and first commit, with 128 shards at 15,000 writes/s, showed that the client was not the cause: its first write arrived at most 25 ms after the election in all but one of the slowest cases.
 Most shards had a leader 60–90 ms after the kill, and a few after 190–260 ms, where the first-ranked follower could not win and the second waited for its rank's delay.
 
 A delay of one tick after a termination gave gaps of 104, 118, 124 and 298 ms against 288, 291, 212 and 200. It was dropped for a fix that needs no timer. The client now follows a redirect to a live leader without its backoff.
+At 300,000 writes/s on 32 cores the gap was then 151, 253 and 145 ms. The gets' p99 in that phase was 280–350 ms, twice the writes', for a reason that was not found.
 
 ## Overload
 
