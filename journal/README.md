@@ -57,6 +57,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Long diffs](long-diffs.md): work that follows the changed keys.
 - [Parallel diffs](parallel-diffs.md): key ranges and compressed pages.
 - [Pushed diffs](pushed-diffs.md): serving current consumers without requests.
+- [Pushes that cost per change](fan-out.md): one index of prefixes, heartbeats instead of doorbells, and merging in the client.
+- [Poll](poll.md): skipping states over gRPC and HTTP.
 - [Reconciliation](reconciliation.md): correcting a copy without a snapshot.
 
 ## Consumers

@@ -1,0 +1,26 @@
+# Poll
+
+## Problem
+
+A gRPC or HTTP stream is written until the socket buffers are full. A consumer that needs 20 ms per batch then replays every state in them, and got a marker 42 s late. A Go consumer skips states, since its
+client knows when the handler is free.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Acknowledgements on the stream | Server-sent events have no return path |
+| A stateless poll, which diffs every shard from the request's cursors | It costs a quorum read and a page per shard and poll, and forces early roots. A group's member and a named consumer's slot could not outlast it |
+| **A poll that continues a parked follow** | Chosen |
+
+## Design
+
+The request's cursors alone decide the answer, so any node can serve it, and a lost response costs nothing. The node keeps the follow after a response, and the next poll continues it only if it has that response's cursors.
+Between polls the follow requests no page and merges its pushes, so the consumer gets net state. Only the one batch that its handler had already taken is older.
+
+- A member with stored cursors has no cursors to pass, and a later confirmation would cover a lost response. So it passes the last response's cursors, which both confirm it and prove that it arrived.
+- Behind a load balancer every poll may start a follow. The parked ones therefore share an eighth of the memory budget, the oldest ends first, and a first response waits up to a second for every shard, so that slow shards are not starved.
+
+## Limits
+
+A poll carries every shard's cursor: 56 KB for 512 shards. A display of a prefix on every shard is cheaper on a stream, and the examples keep theirs.
