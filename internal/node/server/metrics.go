@@ -133,7 +133,7 @@ func (n *node) collectConsumers(output chan<- prometheus.Metric) {
 	emitCounter(output, "push_reads", pushes.ReadCount, "Diffs read for them.")
 	emitCounter(output, "push_messages", pushes.MessageCount, "Messages that carried them.")
 	emitCounter(output, "push_sent_bytes", pushes.BytesSent, "Bytes of those messages.")
-	emitCounter(output, "push_subscriptions_ended", pushes.EndedCount, "Subscriptions that this node refused or ended, whose consumers then requested pages.")
+	emitCounter(output, "push_subscriptions_ended", pushes.EndedCount, "Subscriptions that this node refused or ended. Their consumers join another replica or request pages.")
 	emitGauge(output, "client_memory_bytes", budget.UsedBytes, "Memory held for clients.")
 	emitGauge(output, "client_memory_limit_bytes", budget.LimitBytes, "Limit of the memory held for clients.")
 	emitGauge(output, "client_memory_waiting_bytes", budget.WaitingBytes, "Memory for which requests are waiting.")
