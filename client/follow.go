@@ -149,6 +149,10 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	f.restoreLags()
 	defer f.saveLags()
 	defer f.dropCalls()
+	if observer, isObserver := f.quota.(rpc.BacklogObserver); isObserver {
+		observer.SetBacklogCheck(f.hasBacklog)
+		defer observer.SetBacklogCheck(nil)
+	}
 	if f.member != nil && len(selection.prefixes) > 0 {
 		f.member.follower.Store(f)
 		defer f.member.follower.Store(nil)

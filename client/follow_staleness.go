@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -108,4 +109,18 @@ func (f *follower) restoreLags() {
 			f.shards[index].markBehind(since)
 		}
 	}
+}
+
+// hasBacklog reports whether a shard is known to be behind, or does not know because its doorbells have not resumed. It takes the mutex.
+func (f *follower) hasBacklog() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.collectDoorbells()
+	wait.Notify(f.subscription.wake)
+	for index := range f.shards {
+		if shard := &f.shards[index]; shard.isBehind || shard.isHandling || shard.hasUnreadChanges() {
+			return true
+		}
+	}
+	return false
 }

@@ -74,7 +74,16 @@ An idle HTTP follower of a prefix on 512 busy shards now gets 0.1 KB/s over 90 s
   12.5 s with both of these faults, 5.5 and 7.3 s with this one, and 2.1 s with neither; single runs, on a busy machine. A late stream now stays, and only a silent one ends early.
 - **A hang.** When all streams failed at once, a shard could join the subscription that was being ended, and wait forever. Two `storm` runs and a fault test met it.
 
-SPREAD_RESULTS
+## Spread displays on 32 cores
+
+`peak --spread-displays --duration 10s --records 3000000`, one run each, with profiles. The goal of 80% of `peak`'s capacity is **not met**, and 30,000 consumers were not run: the machines allow 20,000 descriptors.
+
+| Writes/s | Result | Cores, nodes + load | Displays' apply p99, ms | Worst shard |
+|--:|---|--:|--:|--:|
+| 100,000 | Passed, without a page | 11.3 + 8.9 | 170 | 240 |
+| 300,000, not spread | Passed, without a page | 14.2 + 9.2 | 193 | 279 |
+| 300,000 | Failed, with 163 MB of pages | 18.3 + 9.5 | 1,065 | 3,080 |
+| 450,000 and 620,000 | Did not end within 60 s | All | | |
 
 ## What still stands in the way
 

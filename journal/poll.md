@@ -15,7 +15,7 @@ client knows when the handler is free.
 
 ## Design
 
-The request's cursors alone decide the answer, so any node can serve it, and a lost response costs nothing. The node keeps the follow after a response, and the next poll continues it only if it has that response's cursors.
+The request's cursors alone decide where the answer starts, so any node can serve it, and a lost response costs nothing. The node keeps the follow after a response, and the next poll continues it only if it has that response's cursors.
 Between polls the follow requests no page and merges its pushes, so the consumer gets net state. Only the one batch that its handler had already taken is older.
 
 - A member with stored cursors has no cursors to pass, and a later confirmation would cover a lost response. So it passes the last response's cursors, which both confirm it and prove that it arrived.
@@ -24,3 +24,8 @@ Between polls the follow requests no page and merges its pushes, so the consumer
 ## Limits
 
 A poll carries every shard's cursor: 56 KB for 512 shards. A display of a prefix on every shard is cheaper on a stream, and the examples keep theirs.
+
+## What failed
+
+`caught_up` was first the conjunction of each shard's last batch. A continued session thus answered true with 294 of 300 older writes missing, because those batches were from earlier polls. It now also asks its
+follower for unread doorbells, queued pushes and blocked batches, and a poll that follows a false returns as soon as that is true.

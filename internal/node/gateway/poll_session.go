@@ -23,6 +23,8 @@ const (
 	firstRoundTimeout = time.Second
 	// pollBatchingDelay lets the batches that are ready share a response.
 	pollBatchingDelay = 2 * time.Millisecond
+	// backlogCheckInterval is how often a poll that follows one without caught_up checks whether it has caught up without a batch.
+	backlogCheckInterval = 20 * time.Millisecond
 	// maxParkedPushBytes bounds the pushes that a session accepts between two polls.
 	maxParkedPushBytes = 128 << 10
 )
@@ -50,8 +52,11 @@ type pollSession struct {
 	// isCaughtUp has each shard that has had a batch, of shardCount. That is -1 before a group's first assignment.
 	isCaughtUp map[uint32]bool
 	shardCount int
-	heartbeat  *rootdiffv1.Heartbeat
-	warning    string
+	// hasBacklog is nil while no follower runs. wasCaughtUp is what the last response said.
+	hasBacklog  func() bool
+	wasCaughtUp bool
+	heartbeat   *rootdiffv1.Heartbeat
+	warning     string
 	// startedAt is the start of the last poll.
 	startedAt, heartbeatAt time.Time
 	// pageBytes is what the follow holds. Between polls it may grow to maxPageBytes, and pageWake waits for the next.
@@ -121,8 +126,14 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	}
 	// A generated member has no ID to continue with before its first assignment.
 	s.waitUntil(ctx, s.startedAt.Add(maxPollWait), func() bool { return s.shardCount >= 0 })
-	s.waitUntil(ctx, deadline, func() bool { return s.hasNews })
+	if isFirst || s.wasCaughtUp {
+		s.waitUntil(ctx, deadline, func() bool { return s.hasNews })
+	} else {
+		s.waitForCatchUp(ctx, deadline)
+	}
 	s.waitUntil(ctx, time.Now().Add(pollBatchingDelay), func() bool { return false })
+	// The batches of a first poll were all read after its start. Those of an earlier poll say nothing about later changes.
+	s.wasCaughtUp = (isFirst || s.checkNoBacklog()) && s.haveAllShardsCaughtUp()
 
 	batches, response, s.batches, s.response = s.batches, s.response, nil, nil
 	s.Account.Release(cap(batches)) // The caller charges the transfer.
@@ -133,12 +144,45 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	if s.hasEnded() && !s.hasNews {
 		return nil, nil, s.err
 	}
-	response.CaughtUp = s.shardCount >= 0 && len(s.isCaughtUp) >= s.shardCount && !slices.Contains(slices.Collect(maps.Values(s.isCaughtUp)), false)
+	response.CaughtUp = s.wasCaughtUp
 	if time.Since(s.heartbeatAt) <= maxHeartbeatAge {
 		response.Heartbeat, s.heartbeatAt = s.heartbeat, time.Time{}
 		response.Heartbeat.Warning, s.warning = s.warning, ""
 	}
 	return batches, response, nil
+}
+
+// haveAllShardsCaughtUp reports whether the last batch of each shard had caught up.
+func (s *pollSession) haveAllShardsCaughtUp() bool {
+	return s.shardCount >= 0 && len(s.isCaughtUp) >= s.shardCount && !slices.Contains(slices.Collect(maps.Values(s.isCaughtUp)), false)
+}
+
+// checkNoBacklog releases the mutex, which follows that of the follower.
+func (s *pollSession) checkNoBacklog() bool {
+	hasBacklog := s.hasBacklog
+	if hasBacklog == nil {
+		return s.shardCount == 0
+	}
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	return !hasBacklog()
+}
+
+// waitForCatchUp waits for news, or for the end of a backlog that has changed no key of the filter.
+func (s *pollSession) waitForCatchUp(ctx context.Context, deadline time.Time) {
+	for !s.hasNews && !s.isFull() && !s.hasEnded() && ctx.Err() == nil && time.Now().Before(deadline) {
+		if s.haveAllShardsCaughtUp() && s.checkNoBacklog() {
+			return
+		}
+		s.waitUntil(ctx, time.Now().Add(min(backlogCheckInterval, time.Until(deadline))), func() bool { return s.hasNews })
+	}
+}
+
+// SetBacklogCheck implements rpc.BacklogObserver.
+func (s *pollSession) SetBacklogCheck(hasBacklog func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasBacklog = hasBacklog
 }
 
 func (s *pollSession) hasEnded() bool {

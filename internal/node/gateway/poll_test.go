@@ -81,6 +81,12 @@ func (p *poller) pollUntil(expected map[string]string, fixtures ...*fixture) {
 	}
 }
 
+func (p *poller) pollUntilCaughtUp(f *fixture) {
+	for response := (pollResponse{}); !response.CaughtUp; p.applyResponse(f.t, response) {
+		response = p.sendPoll(f, "100ms")
+	}
+}
+
 func (f *fixture) putPolledValues(expected map[string]string, prefix string, keyCount int, value string) {
 	for index := range keyCount {
 		key := fmt.Sprint(prefix, index)
@@ -97,6 +103,7 @@ func testPollSkipsStates(t *testing.T, f *fixture) {
 		f.putPolledValues(expected, "polled/", keyCount, value)
 		p.pollUntil(expected, f)
 	}
+	p.pollUntilCaughtUp(f)
 	startedAt, response := time.Now(), p.sendPoll(f, "0.2")
 	require.GreaterOrEqual(t, time.Since(startedAt), 200*time.Millisecond)
 	require.True(t, response.CaughtUp)
@@ -109,6 +116,12 @@ func testPollSkipsStates(t *testing.T, f *fixture) {
 	}
 	p.pollUntil(expected, f)
 	require.LessOrEqual(t, p.changeCount, 4*keyCount)
+
+	// These exceed what a session accepts between polls, and one response.
+	f.putPolledValues(expected, "polled/", 100, strings.Repeat("v", 20_000))
+	time.Sleep(time.Second)
+	p.pollUntilCaughtUp(f)
+	require.True(t, maps.Equal(expected, p.contents), "caught_up preceded changes")
 }
 
 func testPollSurvivesLostResponsesAndOtherNodes(t *testing.T, f *fixture) {
@@ -146,7 +159,7 @@ func testPollOverGRPC(t *testing.T, f *fixture) {
 		response, err := f.store.Poll(f.ctx, request)
 		require.NoError(t, err)
 		batch := response.Batches[len(response.Batches)-1]
-		require.Equal(t, []any{value, []string{"", "1", "2"}[index], true}, []any{string(batch.Changes[0].Value), string(batch.Changes[0].OldValue), response.CaughtUp})
+		require.Equal(t, []any{value, []string{"", "1", "2"}[index], true}, []any{string(batch.Changes[0].Value), string(batch.Changes[0].OldValue), batch.CaughtUp})
 		request.Follow.Cursors = []string{batch.Cursor}
 	}
 	request.WaitMs, request.Follow.OldValues = proto.Uint32(0), false

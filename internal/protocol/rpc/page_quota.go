@@ -15,6 +15,12 @@ type PageQuota interface {
 	Release(byteCount int)
 }
 
+// BacklogObserver is a PageQuota that asks its Follow whether it has changes that the handler has not had.
+type BacklogObserver interface {
+	// SetBacklogCheck gets nil when the Follow stops or changes its shards. No lock that the quota takes may be held during hasBacklog.
+	SetBacklogCheck(hasBacklog func() bool)
+}
+
 type pageQuotaKey struct{}
 
 // WithPageQuota returns a context whose Follow uses quota.
