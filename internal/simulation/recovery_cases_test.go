@@ -59,41 +59,76 @@ func TestRecoverAfterAPowerLossAtEachStep(t *testing.T) {
 	})
 }
 
+// startSlowRepairLoss starts a cluster with one shard, whose history takes a replica about a minute to fetch once it has large values.
+func startSlowRepairLoss(t *testing.T) *singleShardLoss {
+	return newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1, ConfigureNode: func(_ int, config *server.Config) { config.RepairBytesPerSecond = 256 << 10 }})
+}
+
+// putLargeValues returns the last value of each key, and a time whose second precedes the writes and follows all earlier ones.
+func (l *singleShardLoss) putLargeValues() (values map[string]string, earlierTime time.Time) {
+	time.Sleep(2 * time.Second)
+	values, earlierTime = map[string]string{}, time.Now().Add(-time.Second)
+	source := rand.NewChaCha8([32]byte{})
+	for index := range 120 {
+		key, value := fmt.Sprint("large", index%30), make([]byte, 100<<10)
+		_, _ = source.Read(value)
+		l.putKey(key, string(value))
+		values[key] = string(value)
+	}
+	return values, earlierTime
+}
+
+// eraseDisk returns once the node votes again and is fetching its history.
+func (l *singleShardLoss) eraseDisk(index int) {
+	l.cluster.Kill(index)
+	require.NoError(l.t, errors.Join(l.cluster.GetDisk(index).Erase(), l.cluster.Restart(index)))
+	require.EventuallyWithT(l.t, func(t *assert.CollectT) {
+		assert.NoError(t, l.callNode((index+1)%len(l.status.Nodes), func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			status, err := admin.Status(ctx, &rootdiffv1.StatusRequest{AllShards: true})
+			require.NoError(t, err)
+			assert.Contains(t, strings.Join(status.Shards[0].Problems, ""), "fetching the history")
+			assert.Len(t, status.Metadata.CaughtUpNodeIds, 3)
+			return nil
+		}))
+	}, time.Minute, 100*time.Millisecond)
+}
+
 // The best replica votes already, and is still fetching its history.
 func TestRecoverFromAReplicaWithPartialHistory(t *testing.T) {
 	RunTest(t, Options{}, func(t *testing.T) {
-		l := newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1, ConfigureNode: func(_ int, config *server.Config) { config.RepairBytesPerSecond = 256 << 10 }})
-		early, expected, source := l.putKey("a", "1"), map[string]string{"a": "1"}, rand.NewChaCha8([32]byte{})
-		for index := range 120 {
-			key, value := fmt.Sprint("large", index%30), make([]byte, 100<<10)
-			_, _ = source.Read(value)
-			l.putKey(key, string(value))
-			expected[key] = string(value)
-		}
-		survivor := l.survivors[0]
-		l.cluster.Kill(survivor)
-		require.NoError(t, errors.Join(l.cluster.GetDisk(survivor).Erase(), l.cluster.Restart(survivor)))
-		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			assert.NoError(t, l.callNode(l.lost[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
-				status, err := admin.Status(ctx, &rootdiffv1.StatusRequest{AllShards: true})
-				require.NoError(t, err)
-				assert.Contains(t, strings.Join(status.Shards[0].Problems, ""), "fetching the history")
-				assert.Len(t, status.Metadata.CaughtUpNodeIds, 3)
-				return nil
-			}))
-		}, time.Minute, 100*time.Millisecond)
+		l := startSlowRepairLoss(t)
+		early := l.putKey("a", "1")
+		expected, earlyTime := l.putLargeValues()
+		l.eraseDisk(l.survivors[0])
 		last := l.putKey("b", "2")
 		time.Sleep(500 * time.Millisecond)
 		l.killLostNodes()
 		l.requireRecovery()
+		time.Sleep(2 * time.Second)
+		lateTime := time.Now().Add(-time.Second)
 		l.putKey("c", "3")
-		expected["b"], expected["c"] = "2", "3"
+		expected["a"], expected["b"], expected["c"] = "1", "2", "3"
 		l.requireDiff(last, map[string]string{"c": "3"})
 		l.replaceLostNodes()
 		l.requireDiff(last, map[string]string{"c": "3"})
 		l.requireDiff("", expected)
 		_, err := l.readDiff(early)
 		require.ErrorIs(t, err, client.ErrResnapshotRequired)
+
+		// The oldest surviving root does not stand in for the seconds before it.
+		_, err = l.store.GetAt(t.Context(), []byte(l.tag+"large0"), earlyTime)
+		require.ErrorIs(t, err, client.ErrResnapshotRequired)
+		record, err := l.store.GetAt(t.Context(), []byte(l.tag+"b"), lateTime)
+		require.NoError(t, err)
+		require.Equal(t, "2", string(record.Value))
+		_, err = l.store.GetAt(t.Context(), []byte(l.tag+"c"), lateTime)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		var versions []string
+		for version, err := range l.store.History(t.Context(), []byte(l.tag+"a"), time.Time{}) {
+			require.NoError(t, err)
+			versions = append(versions, string(version.Value))
+		}
+		require.Equal(t, []string{"1"}, versions)
 	})
 }
 

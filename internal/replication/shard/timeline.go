@@ -74,6 +74,14 @@ func (l *timeline) dropMarksBefore(horizonMs uint64) {
 	}
 }
 
+// dropTimesBefore leaves every stamp before stampMs without a time, and keeps the times of the others.
+func (l *timeline) dropTimesBefore(stampMs uint64) {
+	l.dropMarksBefore(stampMs)
+	if !l.isEmpty() && l.marks[0].stampMs < stampMs {
+		l.marks = append([]timeMark{{stampMs, l.getTimeMs(stampMs)}}, l.marks[1:]...)
+	}
+}
+
 func (l *timeline) isEmpty() bool { return len(l.marks) == 0 }
 
 func (l *timeline) appendTo(buffer []byte) []byte {

@@ -205,3 +205,17 @@ func TestEndOfASecondExpiresNoRootEarly(t *testing.T) {
 		require.Less(f, len(f.replica.timeline.marks), 50)
 	})
 }
+
+func TestDroppedTimesLeaveTheLaterOnes(t *testing.T) {
+	original := timeline{marks: []timeMark{{10, 1000}, {20, 5000}, {30, 9000}}}
+	for firstStampMs := range uint64(40) {
+		shortened := original
+		shortened.dropTimesBefore(firstStampMs)
+		for stampMs := uint64(10); stampMs < 50; stampMs++ {
+			resolvedMs, isDated := shortened.getStampMs(original.getTimeMs(stampMs))
+			require.Equal(t, stampMs >= firstStampMs, isDated)
+			require.Equal(t, max(stampMs, firstStampMs), resolvedMs)
+		}
+	}
+	require.Equal(t, []timeMark{{10, 1000}, {20, 5000}, {30, 9000}}, original.marks, "a copy stays valid")
+}
