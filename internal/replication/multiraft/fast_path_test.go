@@ -105,8 +105,8 @@ func TestSnapshotRequestDuringAReplayIntoRaftIsNotLost(t *testing.T) {
 	s := newSimulator(t, 1, 3)
 	s.retentionBytes, s.maxLogBytes = 32<<10, 64<<10
 	s.bootstrap(map[GroupID][]NodeID{0: {1, 2, 3}})
-	stopLoad, leader := s.startLoad(5*time.Millisecond), s.findReplica(1, 0)
-	s.runFor(time.Second)
+	leader := s.findReplica(1, 0)
+	s.write(0, 3)
 	isTruncated := func() bool { return leader.getBaseIndex() > s.findReplica(3, 0).lastEntry.index }
 	s.dropMessage = func(m message) bool {
 		body, isRaft := m.body.(raftMessage)
@@ -114,9 +114,18 @@ func TestSnapshotRequestDuringAReplayIntoRaftIsNotLost(t *testing.T) {
 	}
 	s.runFor(tickInterval) // An acknowledgement in flight would end the probing.
 	peerHandler{leader.worker.host}.HandlePeerEvent(3, transport.PeerUnreachable)
-	s.runUntil(time.Minute, "the log lacks the follower's entries", isTruncated)
+	// No entry is in flight at a truncation, so the next one goes to the fast path.
+	for !isTruncated() {
+		tickCount := truncationIntervalTicks - leader.worker.tickCount%truncationIntervalTicks
+		if tickCount > 2*heartbeatIntervalTicks {
+			s.write(0, 5)
+		} else {
+			s.runFor(tickInterval)
+		}
+		require.Less(t, s.now, time.Minute)
+	}
+	s.write(0, 1)
 	s.runFor(time.Second)
-	stopLoad()
 	s.dropMessage = nil
 	s.verifyConvergence()
 }

@@ -243,7 +243,8 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 			return
 		}
 	case pb.MsgReadIndex:
-		if !r.canConfirmReads() {
+		// A former leader would forward the request as its own, and perhaps from an unproven disk.
+		if r.leadership == nil || !r.canConfirmReads() {
 			return
 		}
 	}
