@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func TestDeferredBacklogDelaysOnlyTheLaggingReplica(t *testing.T) {
@@ -42,4 +43,25 @@ func TestWorkerReadsNoEvictedEntryForAReturningFollower(t *testing.T) {
 	require.Zero(t, s.getStats(1).SnapshotsSent)
 	require.Greater(t, leader.log.Stats().DiskReadCount, readCount+commitIndex/2)
 	require.Zero(t, leader.workerDiskReadCount)
+}
+
+func TestFollowerThatDeniesAcknowledgedEntriesCausesNoStormOfAppends(t *testing.T) {
+	s, appendCount := newThreeReplicaSimulator(t, 3), 0
+	s.runFor(time.Second)
+	leader := s.findReplica(1, 0)
+	s.dropMessage = func(m message) bool {
+		body, isRaft := m.body.(raftMessage)
+		if !isRaft || m.to != 3 || body.GetType() != pb.MsgApp {
+			return false
+		}
+		appendCount++
+		rejection := new(raftMessageFields).reset(pb.MsgAppResp, 3, 1, body.GetTerm())
+		rejection.index, rejection.reject = body.GetIndex(), true
+		s.schedule(time.Millisecond, func() { leader.worker.post(func() { leader.handleRaftMessage(3, &rejection.message) }) })
+		return true
+	}
+	s.write(0, 3)
+	s.runFor(time.Second)
+	require.Greater(t, appendCount, 3)
+	require.Less(t, appendCount, 30)
 }

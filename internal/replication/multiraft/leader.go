@@ -237,6 +237,17 @@ func (r *replica) sendAppend(m *pb.Message) {
 	r.sendRaftMessage(m)
 }
 
+// isRejectionOfMatchedEntry reports whether the MsgAppResp m is stale, or comes from a follower that has lost entries. Raft never
+// probes below what was acknowledged, so it would repeat the same append for each such rejection. Heartbeats still repeat it.
+func (r *replica) isRejectionOfMatchedEntry(from ReplicaID, m *pb.Message) bool {
+	p := r.findPeer(from)
+	if p == nil || !m.GetReject() || m.GetTerm() != r.term {
+		return false
+	}
+	r.readProgress()
+	return m.GetIndex() <= p.matchIndex
+}
+
 // canDelayCommitIndex reports whether commitIndex needs no message of its own. On a busy group or node the next
 // append carries it, and otherwise the next tick.
 func (r *replica) canDelayCommitIndex(p *peer, commitIndex uint64) bool {

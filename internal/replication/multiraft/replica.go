@@ -239,7 +239,7 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
-		if m.GetType() == pb.MsgAppResp && r.deferAcknowledgement(m) {
+		if m.GetType() == pb.MsgAppResp && (r.deferAcknowledgement(m) || r.isRejectionOfMatchedEntry(from, m)) {
 			return
 		}
 	case pb.MsgReadIndex:
