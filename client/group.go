@@ -111,11 +111,9 @@ func (c *cluster) retryGroupCall(ctx context.Context, call func(address *string)
 func retryCall(ctx, lifetime context.Context, call func(address *string) *Error) error {
 	var address string
 	var lastError *Error
-	deadline, hasDeadline := ctx.Deadline()
 	for failureCount := 1; ; failureCount++ {
 		err := call(&address)
-		// An attempt that the caller's deadline ends says nothing about the cause of the earlier failures.
-		if lastError == nil || !hasDeadline || time.Now().Before(deadline) {
+		if lastError == nil || !hasContextEnded(ctx) {
 			lastError = err
 		}
 		switch {

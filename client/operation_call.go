@@ -153,7 +153,7 @@ func (c *cluster) callOperations(parent context.Context, method operationMethod,
 		if isPermanent(err.Code) || err.Code == apierror.ConditionFailed || err.Code == apierror.DiskFull && !request.MayBeApplied {
 			return nil, newFailure(err)
 		}
-		if ctx.Err() == nil {
+		if !hasContextEnded(ctx) {
 			lastError = err
 		}
 		failureCount++

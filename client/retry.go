@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -20,6 +21,13 @@ func getRetryDelay(failureCount int) time.Duration {
 		return wait.AddJitter(250 * time.Millisecond)
 	}
 	return wait.GetBackoff(failureCount, 2*time.Millisecond, 50*time.Millisecond)
+}
+
+// hasContextEnded reports the end of ctx from its deadline on. gRPC can fail a call for that before ctx.Err is set, and such a
+// failure says nothing about the cause of the earlier ones.
+func hasContextEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
 }
 
 func isCredentialError(code Code) bool {

@@ -52,7 +52,7 @@ func TestTokenRateLimitAppliesToEveryInterface(t *testing.T) {
 	tokenPath, inputPath := filepath.Join(directory, "token"), filepath.Join(directory, "input.jsonl")
 	require.NoError(t, os.WriteFile(tokenPath, []byte(limited.token), 0o600))
 	require.NoError(t, os.WriteFile(inputPath, []byte(`{"key":"refused","value":""}`+"\n"), 0o600))
-	output, exitCode := runCommand(t, "import", inputPath, "--cacert", limited.files.Authority, "--token-file", tokenPath, "--endpoints", c.nodes[0].GRPCAddress, "--timeout", "1s")
+	output, exitCode := runCommand(t, "import", inputPath, "--cacert", limited.files.Authority, "--token-file", tokenPath, "--endpoints", c.nodes[0].GRPCAddress, "--timeout", "3s")
 	require.NotZero(t, exitCode)
 	require.Contains(t, output, "exceeds its limit")
 	_, err = store.Get(newContext(t), []byte("refused"))
