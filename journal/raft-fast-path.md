@@ -81,6 +81,12 @@ with a heartbeat response. A node that was down for 8 s recovered in 1.1 and 3.0
 The gap was 260–330 ms although most elections took 30. Two races left some shards to a timer of 150–400 ms. The preferred successor lacked the last entry, and the other voter still waited for its rank. Or its pre-vote reached the
 other voter before the refused connection did, and was ignored under the lease. That voter now campaigns at once, or handles the ignored pre-vote again. With 128 shards at 30,000/s on 4 cores, alternating: **154, 103 and 109 ms against 257, 262 and 330.**
 
+On 32 cores at 300,000/s the gap was 145 and 151 ms, and 253 on a contended host.
+
+### A follower that has lost entries
+
+Raft never probes below what a follower has acknowledged, and answers each rejection with the same append: 5,800 a second in the simulation, until the follower's recovery began. The leader now ignores such a rejection, and heartbeats repeat the append.
+
 ## What is left
 
 - A write's bytes are copied into the packet, the connection's buffer, the receiver's heap, the log's frame and its aligned buffer. Each copy is about 0.05 µs per write and replica.
