@@ -90,7 +90,7 @@ The processor drops first-level prefetches beyond its few dozen miss buffers, so
 | A hash table from keys to leaves | Not built. The prototype gained 0.2–0.8 µs over three replicas. It needs parent pointers, stamps and 4 bytes per key |
 | Keeping the SHA-256 state at the middle of each node | Not built. It skips a fifth of the node blocks, an estimated 0.2–0.3 µs over three replicas, for 2 bytes per key and a second mode in each kernel |
 | Copying each value once | Not built. The first copy takes 15 ns, and appending at once would store the values that hot keys overwrite |
-| Recycling memtable chunks | Not built. Allocating and clearing them takes about 0.5 µs over three replicas, and they are the largest source of garbage. Readers hold views without reference counts, so each copy would need a lease |
+| Recycling memtable chunks (`experiments/storage-patches/recycled-memtables.patch`) | Built, and not kept. Allocating and clearing them takes about 0.5 µs over three replicas. In three runs of 36 s, a node without it took 20.7, 19.0 and 15.2 s of CPU, and two nodes with it 18.1, 16.3, 14.1 and 20.1, 18.3, 15.7. Those two differ by more than the gain, which does not pay for a lease on every read of a memtable. A comparison on quiet cores could decide otherwise |
 
 A publish still allocates the next view, and a write its 330 bytes of memtable.
 
