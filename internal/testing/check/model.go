@@ -270,6 +270,20 @@ func (s *shardModel) searchSubsets(root Hash, acknowledged []*Write, subsets ite
 	return nil, nil, false
 }
 
+// selectApplicable returns unknown without the expiries whose value the key neither has nor can get before the next root. The
+// search would otherwise use one before its put, as a delete of an absent key, or after a rewrite.
+func (s *shardModel) selectApplicable(acknowledged, unknown []*Write) []*Write {
+	return slices.DeleteFunc(slices.Clone(unknown), func(expiry *Write) bool {
+		if !expiry.IsExpiry {
+			return false
+		}
+		key, value := expiry.Operations[0].Key, *expiry.Operations[0].IfValue
+		return s.entries[s.entryIndexes[key]].hash != value && !slices.ContainsFunc(slices.Concat(acknowledged, unknown), func(write *Write) bool {
+			return slices.ContainsFunc(write.Operations, func(operation Operation) bool { return operation.Key == key && operation.Value == value })
+		})
+	})
+}
+
 // explainRoots replays the writes in position order. On a shared cluster it replays only the pipelined
 // writes, which need no root to resolve their order.
 func (s *shardModel) explainRoots() {
@@ -302,7 +316,7 @@ func (s *shardModel) explainRoots() {
 	for index, root := range s.roots {
 		count := sort.Search(len(acknowledged), func(i int) bool { return acknowledged[i].Position.compare(root.Position) > 0 })
 		issuedCount := sort.Search(len(unknown), func(i int) bool { return unknown[i].Call > root.firstSeenAt })
-		assignment, used, found := s.findContents(root.Hash, acknowledged[:count], unknown[:issuedCount], budget)
+		assignment, used, found := s.findContents(root.Hash, acknowledged[:count], s.selectApplicable(acknowledged[:count], unknown[:issuedCount]), budget)
 		if found {
 			used = slices.Clone(used)
 			unknown = slices.DeleteFunc(unknown, func(write *Write) bool { return slices.Contains(used, write) })

@@ -175,6 +175,28 @@ func TestRootIsExplainedByOneWriteAmongManyUnknownPipelinedWrites(t *testing.T) 
 	require.Equal(t, StatusHolds, getStatus(Validate(s.History), "roots_committed"))
 }
 
+// In the valid history, the put and its expiry are issued before an unknown write that applies earlier.
+func TestExpiryExplainsOnlyTheDeletionOfItsValue(t *testing.T) {
+	expiring, rewritten := hashText("expiring"), hashText("rewritten")
+	for expected, values := range map[Status][]Hash{StatusHolds: {expiring}, StatusViolated: {expiring, rewritten}} {
+		s, putIndex := newSample(), 7+len(values)
+		s.Writes = slices.Insert(s.Writes, putIndex, &Write{IsExpiry: true, Operations: []Operation{{Key: "e", IfValue: &expiring}}, Outcome: OutcomeUnknown, Call: 310 * millisecond})
+		for index, value := range values {
+			contents, position := maps.Clone(s.contents[4]), Position{1, uint64(5 + index)}
+			contents["e"] = value
+			s.Writes = slices.Insert(s.Writes, putIndex+2*index, &Write{
+				Operations: []Operation{{Key: "e", Value: value}}, Outcome: OutcomeChanged, Position: position, Call: 310 * millisecond, Return: time.Second,
+			})
+			s.RootReads = append(s.RootReads, RootRead{0, Root{position, computeContentsRoot(contents)}, time.Second, time.Second})
+		}
+		for index, write := range s.Writes {
+			write.ID = index
+		}
+		s.Final[0].Root.Position.Generation = 7
+		assert.Equal(t, expected, getStatus(Validate(s.History), "roots_committed"))
+	}
+}
+
 func TestEmptyHistoryChecksNothing(t *testing.T) {
 	report := Validate(&History{ShardCount: 1, WatcherCount: 1, Initial: newSample().Initial})
 	for _, verdict := range report.Verdicts {
