@@ -185,6 +185,9 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 	case len(silentIDs) > 0:
 		plan.report.Problem = fmt.Sprintf("nodes %v may have a replica, and have not answered; start them, or declare them lost too", silentIDs)
 		return plan
+	case best == nil && !emptiesLostShards && plan.report.IsMetadata:
+		plan.report.Problem = "no undamaged replica survives; --empty-lost-shards rebuilds the group from the nodes' copies, and loses only stored cursors and consumer reports"
+		return plan
 	case best == nil && !emptiesLostShards:
 		plan.report.Problem = "no undamaged replica survives; restore a backup, or continue without the data with --empty-lost-shards"
 		return plan

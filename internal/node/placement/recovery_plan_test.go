@@ -81,6 +81,15 @@ func TestRecoveryPlan(t *testing.T) {
 	}
 }
 
+// The advice to restore a backup would discard the shards, which may all survive.
+func TestLostMetadataGroupNeedsNoBackup(t *testing.T) {
+	s := newSurvey(newTestState(3, 1), map[uint32]*peerpb.NodeInspection{3: {}}, []uint32{1, 2})
+	report := s.planGroups(false)[0].report
+	require.True(t, report.IsMetadata)
+	require.Contains(t, report.Problem, "loses only stored cursors")
+	require.NotContains(t, report.Problem, "backup")
+}
+
 func TestForcedPositionExceedsTheKnownOnesWhenClocksAreBehind(t *testing.T) {
 	configuration := &peerpb.VoterSets{Members: []uint64{1, 2, 3}, Voters: []uint64{1, 2, 3}}
 	plan := planFirstShard(map[uint32]*peerpb.ReplicaInspection{3: {ReplicaId: 3, Term: 1 << 35, LastIndex: 9, AppliedIndex: 1 << 40, Configuration: configuration}}, []uint32{1, 2}, 0)
