@@ -225,12 +225,14 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	if err == nil && isSeekable && path != "-" {
 		err = transfer.RemoveImportState(path)
 	}
-	err = run.finish(err)
+	err = run.finish(ctx, err)
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
 	case errors.Is(err, client.ErrConditionFailed):
 		return result, fmt.Errorf("%w; another command has reverted or continued this import", err)
+	case errors.Is(err, transfer.ErrRecovered):
+		return result, fmt.Errorf("%w; import the whole input again", err)
 	case errors.Is(err, errInputModified):
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
 	case options.resume:

@@ -40,17 +40,24 @@ type operationRun struct {
 	id client.OperationID
 	// undoOutput is locked. It is nil if the run has no undo file.
 	undoOutput *os.File
+	store      *client.Client
+	recoveries transfer.Recoveries
 }
 
 // beginOperation makes the undo file at undoPath durable, or continues the operation that it names, and then begins the run.
 func (c *dataCommand) beginOperation(ctx context.Context, plan operationPlan, undoPath string) (run operationRun, err error) {
+	topology, err := c.client.GetTopology(ctx)
+	if err != nil {
+		return run, err
+	}
+	run.store, run.recoveries = c.client, topology.RecoveryGenerations
 	run.undoOutput, err = openUndoOutput(undoPath)
 	if err != nil {
 		return run, err
 	}
 	defer func() {
 		if err != nil {
-			err = run.finish(err)
+			err = run.finish(ctx, err)
 		}
 	}()
 	var continued *transfer.UndoFile
@@ -100,8 +107,11 @@ func (r operationRun) getUndoPath() string {
 	return r.undoOutput.Name()
 }
 
-// finish closes the undo file, which a later run can continue unless runError is nil. It returns runError, or else its own error.
-func (r operationRun) finish(runError error) error {
+// finish closes the undo file, which a later run can continue unless this one is complete. It returns runError, or else its own error.
+func (r operationRun) finish(ctx context.Context, runError error) error {
+	if runError == nil {
+		runError = r.recoveries.CheckUnchanged(ctx, r.store)
+	}
 	if r.undoOutput == nil {
 		return runError
 	}

@@ -102,7 +102,7 @@ func (r *rewrite) applySteps(ctx context.Context, run operationRun, keyCount int
 		progress.addRecords("writing", result.ChangedCount, computeFraction(changedCount, keyCount))
 	})
 	progress.clear()
-	err = run.finish(err)
+	err = run.finish(ctx, err)
 	switch {
 	case errors.Is(err, client.ErrResnapshotRequired) || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrConditionFailed):
 		return fmt.Errorf("%w; %s at least %d keys", err, r.pastVerb, totals.ChangedCount)

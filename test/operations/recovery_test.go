@@ -3,9 +3,15 @@
 package operations
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +20,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
 // TestLostQuorumRunbook follows docs/operations.md after two of three nodes, which had a write that the third lacks, are lost.
@@ -83,4 +90,59 @@ func TestLostQuorumRunbook(t *testing.T) {
 	assert.EqualValues(t, 2, exitCount.Load())
 	c.Kill(2)
 	assert.Equal(t, "kept\n", c.requireExitCode(0, "get", "{tag}invoice"))
+}
+
+// One import runs across a recovery that loses some of its writes, and another is killed before it.
+func TestImportDoesNotSucceedWithoutItsLostLines(t *testing.T) {
+	const exitOutcomeUnknown, lineCount = 7, 2000
+	c := startCluster(t, localcluster.Config{ShardCount: 2, OnExit: func(int, error) {}})
+	startImport := func(input io.Reader, arguments ...string) (*exec.Cmd, *bytes.Buffer) {
+		command := exec.CommandContext(t.Context(), clustertest.GetBinary(t),
+			append([]string{"import", "--undo-file", os.DevNull, "--endpoints", strings.Join(c.Endpoints(), ",")}, arguments...)...)
+		output := &bytes.Buffer{}
+		command.Stdin, command.Stderr = input, output
+		require.NoError(t, command.Start())
+		return command, output
+	}
+	var lines []byte
+	for index := range lineCount {
+		lines = fmt.Appendf(lines, `{"key":"file/%d","value":""}`+"\n", index)
+	}
+	path := filepath.Join(t.TempDir(), "input.jsonl")
+	require.NoError(t, os.WriteFile(path, lines, 0o600))
+	require.NoError(t, c.WaitUntilReplicated(c.newContext()))
+	require.NoError(t, c.Terminate(2))
+
+	pipeReader, pipeWriter, err := os.Pipe()
+	require.NoError(t, err)
+	defer pipeReader.Close()
+	running, runningOutput := startImport(pipeReader)
+	_, err = pipeWriter.WriteString(`{"key":"piped","value":""}` + "\n")
+	require.NoError(t, err)
+	killed, _ := startImport(nil, path, "--resume", "--rate", "20")
+	c.waitUntil(func(t *assert.CollectT) {
+		var saved struct{ Progress int }
+		data, _ := os.ReadFile(path + ".resume") // It may not exist yet.
+		assert.NoError(t, json.Unmarshal(data, &saved))
+		assert.Greater(t, saved.Progress, 1)
+		output, exitCode := c.runCommand("get", "piped")
+		assert.Zero(t, exitCode, output)
+	})
+	require.NoError(t, killed.Process.Kill())
+	require.Error(t, killed.Wait())
+	c.Kill(0)
+	c.Kill(1)
+	require.NoError(t, c.Restart(2))
+	c.waitUntil(func(t *assert.CollectT) {
+		output, exitCode := c.runCommand("cluster", "recover", "--lost-nodes", c.formatID(0)+","+c.formatID(1), "--force")
+		assert.Zero(t, exitCode, output)
+	})
+	require.Empty(t, c.requireExitCode(0, "scan"))
+
+	require.NoError(t, pipeWriter.Close())
+	_ = running.Wait() // The exit code is compared below.
+	assert.Equal(t, exitOutcomeUnknown, running.ProcessState.ExitCode())
+	assert.Contains(t, runningOutput.String(), "import the whole input again")
+	c.requireExitCode(0, "import", path, "--resume", "--undo-file", os.DevNull)
+	assert.Equal(t, lineCount, strings.Count(c.requireExitCode(0, "scan", "file/"), "\n"))
 }

@@ -41,18 +41,20 @@ type importState struct {
 	// RevertedCounts has the operation of every run, with its OperationStatus.RevertedCount from before the earlier lines were written.
 	// That includes a run without progress: a later one may have found its values, and written nothing.
 	RevertedCounts map[client.OperationID]int64 `json:"reverted_counts_by_operation"`
+	// Recoveries is from before the earlier lines were written.
+	Recoveries Recoveries `json:"recoveries,omitempty"`
 }
 
 // loadImportState returns the state in path, or else the initial one, with the operation id. It must follow the
 // BeginOperation of id, which excludes the delayed steps of an undo.
 func loadImportState(ctx context.Context, store *client.Client, path string, job importJob, id client.OperationID,
-	options *ImportOptions) (importState, error) {
+	recoveries Recoveries, options *ImportOptions) (importState, error) {
 	var saved importState
 	isFound, err := readState(path, &saved)
 	if err != nil {
 		return saved, err
 	}
-	current := importState{state[importJob, int64]{stateVersion, job, options.StartLine}, map[client.OperationID]int64{}}
+	current := importState{state[importJob, int64]{stateVersion, job, options.StartLine}, map[client.OperationID]int64{}, recoveries}
 	var isReverted bool
 	var expiryError error
 	for _, operationID := range append(slices.Collect(maps.Keys(saved.RevertedCounts)), id) {
@@ -73,6 +75,8 @@ func loadImportState(ctx context.Context, store *client.Client, path string, job
 		options.OnNotice(fmt.Sprintf("starting over, because an undo has reverted the import that %s describes", path))
 	case saved.Job != job:
 		return saved, saved.checkJob(path, job)
+	case saved.Recoveries.hasLater(recoveries):
+		options.OnNotice(fmt.Sprintf("starting over, because a recovery may have lost writes of the import that %s describes", path))
 	case expiryError != nil && saved.Progress > options.StartLine:
 		return saved, fmt.Errorf("%w; the cluster cannot tell whether the earlier lines were undone: "+
 			"delete %s to start over, or replace --resume with --start-line %d", expiryError, path, saved.Progress)
@@ -91,7 +95,8 @@ type ResumedFile struct {
 }
 
 // ResumeImport is Import for a run of the operation id, and needs options.OnNotice. It records its progress next to input.
-// It continues where an earlier call stopped, unless RemoveImportState was called or an undo has reverted a key of an earlier call.
+// It continues where an earlier call stopped, unless RemoveImportState was called, an undo has reverted a key of an earlier call,
+// or a shard was recovered.
 func ResumeImport(ctx context.Context, store *client.Client, run *client.OperationRun, id client.OperationID, input ResumedFile,
 	options ImportOptions) (ImportResult, error) {
 	topology, err := store.GetTopology(ctx)
@@ -101,7 +106,7 @@ func ResumeImport(ctx context.Context, store *client.Client, run *client.Operati
 	job := importJob{client.ClusterID(topology.ClusterId).String(), fmt.Sprintf("%016x", input.Checksum),
 		fmt.Sprintf("%s --start-line=%d", options.FormatFlags(), options.StartLine)}
 	statePath := input.Path + stateSuffix
-	saved, err := loadImportState(ctx, store, statePath, job, id, &options)
+	saved, err := loadImportState(ctx, store, statePath, job, id, topology.RecoveryGenerations, &options)
 	if err != nil {
 		return ImportResult{}, err
 	}
