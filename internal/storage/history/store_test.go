@@ -88,7 +88,10 @@ func TestFingerprintCollisionIsAChange(t *testing.T) {
 
 func TestPageOfRevertedKeysIsBounded(t *testing.T) {
 	t.Parallel()
-	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, defaultPolicy), testDirectory, maxUnchangedKeys+100)
+	// On a slow machine a periodic checkpoint would let the diff compare trees, which have no reverted keys.
+	limits := defaultPolicy
+	limits.checkpointPeriod = time.Hour
+	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, maxUnchangedKeys+100)
 	from := w.getRoot(0)
 	w.loadKeys()
 	for index := 1; index < w.keyCount; index++ {
