@@ -13,6 +13,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [Trees in arenas](tree-arena.md): applying a write at twice its roofline.
 - [Trees beyond memory](trees-beyond-memory.md): eviction, and one read per leaf.
 - [Storage costs](storage-costs.md): flushes, back-pressure and the sizing coefficients.
+- [Fewer copies](fewer-copies.md): merge levels, erasure, write-back, and scans after a mass delete.
+- [Symbol coding](symbol-coding.md): compressing each value once.
 - [The write-ahead log](write-ahead-log.md): one log for all Raft groups of a node.
 - [Idempotency keys](idempotency-keys.md): keeping them at the full write rate.
 - [Erasure](erasure.md): removing deleted values from the files of a quiet node.
@@ -88,6 +90,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Load pacing](load-pacing.md): batching by commit latency.
 - [Backlog pacing](backlog-pacing.md): a node that returns under load.
 - [Catch-up admission](catch-up-admission.md): sharing a node between live and returning consumers.
+- [Ending a storm](catch-up-share.md): the cores of catch-up, and pages that different roots share.
 - [The bulk window](bulk-window.md): keeping catch-ups out of the network's queues.
 - [Stalled readers](stalled-readers.md): bounding the memory held for clients.
 

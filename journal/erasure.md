@@ -24,4 +24,4 @@ A model test passed with 100 seeds. `TestDeletedValueLeavesEveryFile` searches t
 
 ## What remains
 
-The cost of a short delay on a large, busy cluster has not been measured. The benchmarks run with the default, which equals their shortened retention.
+The period and the cost under a short delay have [since changed](fewer-copies.md#erasure).

@@ -34,10 +34,10 @@ Undo runs keep MinLZ with entropy coding, 86 bytes, because they are most of the
 
 ## Result
 
-See [fewer copies](fewer-copies.md#results). By itself the coding takes a sixth off the bytes, a quarter off the merges of a short retention, and a third off the old values of an hour's diff. It makes a flush no cheaper.
+See [fewer copies](fewer-copies.md#results). By itself the coding takes a sixth off the bytes and a quarter off the merges of a short retention. A flush got 15% more expensive, together with the bounded write-back.
 
 ## What remains
 
-- An old value still costs a `pread` and the checksum of its block: 0.5 of the 0.8 µs per write that old values take in a small `peak` are the system call. A mapping would avoid it, but a page fault on a stalled disk stops the garbage collector, and mapped pages count as resident.
+- An old value still costs a `pread` and the checksum of its block: the system call is half of what old values take in a small `peak`. A mapping would avoid it, but a page fault on a stalled disk stops the garbage collector, and mapped pages count as resident.
 - Pages for consumers are decoded and compressed again, for 0.6 µs per key. Sending the codes would cost about a third more bytes.
 - Values above 1 KiB are coded in several pieces, which merges do not copy.

@@ -57,6 +57,12 @@ func (s *Store) listMergeableFiles() []*segmentFile {
 	return s.view.Load().listMergeableFiles(&s.environment.policy, horizonMs)
 }
 
+// hasUrgentMerges reports whether the store's merges must not wait for other work.
+func (s *Store) hasUrgentMerges() bool {
+	periodMs := int64(s.erasure.periodMs.Load())
+	return s.hasMergeBacklog() || periodMs > 0 && s.GetErasureAge().Milliseconds() > periodMs
+}
+
 func (s *Store) hasMergeBacklog() bool {
 	limits, files := &s.environment.policy, s.listMergeableFiles()
 	return len(files) >= maxBacklogBatches*limits.segmentBatchFiles || sumHistoryBytes(files) >= maxBacklogBatches*limits.segmentBatchBytes

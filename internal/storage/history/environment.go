@@ -28,9 +28,10 @@ const (
 	// limits for each leave room for trees of three times their budget.
 	treeBytesPerIndexByte = 32
 
-	maxConcurrentFlushes = 8
-	// Merges and compactions take nearly half of the storage CPU of the writes. Stores with a backlog have twice as many slots in addition.
-	minConcurrentCompactions, processorsPerCompaction = 2, 4
+	// A flush needs a processor only while it encodes. On a busy disk it then waits far longer for its syncs, which overlap.
+	maxConcurrentFlushes, maxEncodingFlushes = 64, 8
+	// Merges and compactions take half of the storage CPU of the writes, and wait as long for the disk. Stores with a backlog have twice as many slots in addition.
+	minConcurrentCompactions, processorsPerCompaction = 2, 2
 	// A merge holds a batch of segments in memory.
 	memoryBytesPerCompaction = 384 << 20
 	// footersPerMaintenanceInterval bounds the disk reads of verifyFooters, over all stores.
@@ -82,7 +83,7 @@ type Environment struct {
 	flushTurn                                                         chan struct{}
 	nextFlushAt                                                       time.Time // belongs to the holder of flushTurn
 	flushSlots, compactionSlots, backlogSlots, readSlots, replaySlots chan struct{}
-	writebackSlots                                                    chan struct{}
+	encodingSlots, writebackSlots                                     chan struct{}
 	footerTicker                                                      *time.Ticker
 	stop                                                              chan struct{}
 	maintenance                                                       sync.WaitGroup
@@ -181,6 +182,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		blocks:          newBlockCache(config.MemoryBytes / 8),
 		flushTurn:       make(chan struct{}, 1),
 		writebackSlots:  make(chan struct{}, maxWritebackCount),
+		encodingSlots:   make(chan struct{}, maxEncodingFlushes),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
 		backlogSlots:    make(chan struct{}, 2*compactionSlotCount),

@@ -100,6 +100,8 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 	for number := s.view.Load().getDurableNumber() + 1; number <= lastNumber; number++ {
 		table := s.view.Load().getMemtable(number)
 		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, func(writer *segment.Writer, description *metadata) error {
+			environment.encodingSlots <- struct{}{}
+			defer func() { <-environment.encodingSlots }()
 			writer.SetSymbolTable(s.selectSymbolTable(table))
 			return table.writeSegment(writer, description)
 		})

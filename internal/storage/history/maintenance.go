@@ -54,7 +54,7 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 func (s *Store) compact() error {
 	for {
 		slots, backlogSlots := s.environment.compactionSlots, s.environment.backlogSlots
-		if !s.hasMergeBacklog() {
+		if !s.hasUrgentMerges() {
 			backlogSlots = nil
 		}
 		select {

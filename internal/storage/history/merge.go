@@ -327,7 +327,7 @@ func (j *mergeJob) yieldIfDue() {
 	if worked < mergeSliceDuration || config.Yield == nil {
 		return
 	}
-	if !store.hasMergeBacklog() && !config.IsDiskLow() {
+	if !store.hasUrgentMerges() && !config.IsDiskLow() {
 		config.Yield(context.Background(), worked)
 	}
 	j.resumedAt = time.Now()

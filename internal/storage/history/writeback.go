@@ -10,12 +10,16 @@ import (
 const (
 	writebackBytes    = 256 << 10
 	maxWritebackCount = 4
+	// A disk that others keep busy answers late, and needs a deeper queue for the same rate. While the sealed memtables
+	// exceed 1/urgentFlushDivisor of the unflushed budget, each file queues urgentWritebackBytes instead.
+	urgentFlushDivisor   = 4
+	urgentWritebackBytes = 1 << 20
 )
 
 // writebackFile passes its data to the disk as it is written. That makes nothing durable.
 type writebackFile struct {
 	vfs.File
-	slots                      chan struct{}
+	environment                *Environment
 	writtenBytes, flushedBytes int64
 }
 
@@ -24,12 +28,20 @@ func (e *Environment) createWritebackFile(path string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &writebackFile{File: handle, slots: e.writebackSlots}, nil
+	return &writebackFile{File: handle, environment: e}, nil
 }
 
 func (f *writebackFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	f.writtenBytes += int64(count)
+	e := f.environment
+	if e.sealedBytes.Load() > e.config.UnflushedBytes/urgentFlushDivisor {
+		if err == nil && f.writtenBytes-f.flushedBytes >= urgentWritebackBytes {
+			f.flushedBytes = f.writtenBytes / writebackBytes * writebackBytes
+			_, err = f.SyncTo(f.flushedBytes)
+		}
+		return count, err
+	}
 	for err == nil && f.writtenBytes-f.flushedBytes >= writebackBytes {
 		f.flushedBytes += writebackBytes
 		err = f.writeBack()
@@ -38,8 +50,9 @@ func (f *writebackFile) Write(data []byte) (int, error) {
 }
 
 func (f *writebackFile) writeBack() error {
-	f.slots <- struct{}{}
-	defer func() { <-f.slots }()
+	slots := f.environment.writebackSlots
+	slots <- struct{}{}
+	defer func() { <-slots }()
 	isDurable, err := f.SyncTo(f.flushedBytes)
 	if err != nil || isDurable {
 		return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -58,5 +59,32 @@ func TestBackgroundFilesQueueABoundedAmountAtTheDisk(t *testing.T) {
 		writers.Wait()
 		require.EqualValues(t, maxWritebackCount*writebackBytes, disk.maxQueuedBytes.Load())
 		require.Zero(t, disk.queuedBytes.Load())
+	})
+}
+
+func TestFlushesOverlapTheirSyncs(t *testing.T) {
+	const storeCount, syncDuration = 200, 100 * time.Millisecond
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isSlow atomic.Bool
+		environment := newTestEnvironment(t, Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if isSlow.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+				time.Sleep(syncDuration)
+			}
+			return nil
+		}))}, defaultPolicy)
+		var workloads []*workload
+		for index := range storeCount {
+			workloads = append(workloads, newWorkload(t, environment, fmt.Sprint("/", index), 10))
+			workloads[index].write(10)
+		}
+		isSlow.Store(true)
+		var flushes sync.WaitGroup
+		startedAt := time.Now()
+		for _, w := range workloads {
+			flushes.Go(w.flush)
+		}
+		flushes.Wait()
+		require.GreaterOrEqual(t, time.Since(startedAt), syncDuration)
+		require.Less(t, time.Since(startedAt), storeCount*syncDuration/16)
 	})
 }
