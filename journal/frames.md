@@ -33,10 +33,11 @@ along the path of a packet. So a protocol can only remove what lies above that, 
 The choice keeps every rule in one place: TLS, tokens, revocation, cluster and version checks, limits, redials and the socket statistics of the failure detectors did not change, and neither did their tests.
 A peer without the protocol, such as a proxy or a plain gRPC client, gets gRPC messages through the same stubs. The price is that gRPC's path, with its calls into gRPC's internals, remains. The public services need it anyway.
 
-Three details were not obvious:
+Four details were not obvious:
 
 - **The first request.** Waiting for the server's credit would add a round trip to each new stream, and the silence limits allow five in all. So a channel starts with 4 KiB of credit, and at most 8 channels may wait for their authentication.
   Those bytes are stored unparsed, since a size of 16 MiB in them would otherwise allocate before any credential was seen.
+- **The unused gRPC stream.** gRPC would buffer 4 MiB for it, which no handler reads or reserves. The client ends it at once, and the server waits for that end before it accepts the channel.
 - **TLS without blocking.** A timeout corrupts `tls.Conn`. It therefore writes to a layer that never blocks, which also joins the records of a batch into one system call.
 - **One read per wake-up is unsafe on the runtime's poller.** Its events are edges, and it does not expose `EPOLLRDHUP`. A reset that arrives together with data would go unnoticed after a short read. The reader reads until `EAGAIN`.
 
@@ -61,8 +62,20 @@ In the load, `RecvMsg` lost what the reads had gained: it allocated each doorbel
 | Rejected: writes of 256 KiB instead of 64. It gains as much, but each stalled socket would hold that much outside the budget | 200 KB | 170, 175, 168 | 139, 142, 120 |
 | Rejected: reads of 256 KiB, within noise | 200 KB | 137, 142, 132 | 127, 140, 118 |
 
+With the senders and receivers converted, in one profile on 4 cores, a node's `Channel.Send` took 1.67 s, of which 1.52 were the system call. All of a node's socket reads were about 1% of its CPU.
+
+**TLS.** An eighth of `peak`'s rate, writers and consumers, with 512 shards on 3 nodes and 4 cores, three alternating runs: the nodes took 66.0, 65.8 and 63.1 µs per write in plaintext, and 66.6, 63.1 and 66.7 with TLS.
+The load took 24.9, 24.5 and 24.6, and 27.8, 26.0 and 25.1. The worst pair would be 1.1 cores in the nodes at 300,000 writes/s. That was not measured at full size.
+
 ## Polling
 
 An epoll loop gains 3 to 6 µs per received message, but only after the socket has left the runtime's poller. Beside it, the loop is worse than goroutines, because each packet then wakes two threads.
 Go cannot release a socket, so this needs a `net.Conn` of our own, with deadlines and closing, for Linux alone, and every handler of a process would share a few threads.
 It would gain where one process reads thousands of sockets, which is the load generator. A node mostly sends, and a real consumer has a few sockets. It was not built.
+
+## What remains
+
+- The number of messages. At 10 to 15 µs each, 100,000 per second take the nodes 1 to 1.5 cores at any write rate.
+- A stalled socket holds up to 64 KiB of frames that no budget counts, as it held gRPC's write buffer before.
+- A compressor in `Config.DialOptions` does not apply to frames.
+- The same services still answer plain gRPC streams, with gRPC's window of 4 MiB. Refusing those would also refuse Go clients behind a gRPC proxy.
