@@ -19,14 +19,16 @@ type delayedLink struct {
 	mutex       sync.Mutex
 	connections []*delayedConnection
 	// abandoned gets a signal when the client closes a delayed connection.
-	abandoned chan struct{}
+	abandoned   chan struct{}
+	onWriteHeld func()
 }
 
 type delayedConnection struct {
 	net.Conn
-	link      *delayedLink
-	isDelayed bool
-	held      []byte
+	link        *delayedLink
+	isDelayed   bool
+	held        []byte
+	isWriteHeld bool
 }
 
 func (l *delayedLink) dial(ctx context.Context, address string) (net.Conn, error) {
@@ -40,7 +42,7 @@ func (l *delayedLink) dial(ctx context.Context, address string) (net.Conn, error
 	return l.connections[len(l.connections)-1], nil
 }
 
-// delayOpenConnections returns the function that delivers the first message held on each.
+// delayOpenConnections returns the function that delivers what each has held, up to its first write.
 func (l *delayedLink) delayOpenConnections(t *testing.T) (deliver func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -58,14 +60,20 @@ func (l *delayedLink) delayOpenConnections(t *testing.T) (deliver func()) {
 	}
 }
 
+// delayedValueBytes exceeds the other messages of an idle connection, and fits in one TLS record.
+const delayedValueBytes = 600
+
 func (c *delayedConnection) Write(data []byte) (int, error) {
 	c.link.mutex.Lock()
 	defer c.link.mutex.Unlock()
 	if !c.isDelayed {
 		return c.Conn.Write(data)
 	}
-	if c.held == nil {
-		c.held = append(c.held, data...)
+	if !c.isWriteHeld {
+		c.held, c.isWriteHeld = append(c.held, data...), len(data) >= delayedValueBytes
+		if c.isWriteHeld {
+			c.link.onWriteHeld()
+		}
 	}
 	return len(data), nil
 }
@@ -91,14 +99,15 @@ func TestDelayedWriteOfAWriteOnlyTokenOverwritesNothing(t *testing.T) {
 		_, err := writer.Put(t.Context(), key, []byte("first"))
 		assert.NoError(collect, err)
 	})
-	// The replies to the node's pings must not be the first message that is held.
-	time.Sleep(200 * time.Millisecond)
 
-	deliver := link.delayOpenConnections(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	// The caller gives up only once the write is sent. A deadline could pass before that.
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
-	require.NoError(t, writer.PutAsync(ctx, key, []byte("delayed"), nil))
-	require.ErrorIs(t, writer.Flush(t.Context()), client.ErrOutcomeUnknown)
+	link.onWriteHeld = cancel
+	deliver := link.delayOpenConnections(t)
+	_, err = writer.Put(ctx, key, make([]byte, delayedValueBytes))
+	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	require.ErrorIs(t, err, context.Canceled)
 	<-link.abandoned
 	_, err = writer.Put(t.Context(), key, []byte("acknowledged"))
 	require.NoError(t, err)
