@@ -63,6 +63,7 @@ With validation and the answer that is about 2.1 µs, without sockets and gets.
 - **Parsing an entry's transactions once** instead of twice: 3.62, 3.42 and 3.47 µs per write in that benchmark against 3.32, 3.56 and 3.29, which is noise. It stays, because a malformed entry now fails before any of it is applied.
 - **Prefetching a value's words** when its write is drawn cost what it saved: 1.35, 1.13 and 1.39 s against 0.95, 1.40 and 1.15. Removed.
 - **Prefetching the session before the validation** of a write changed nothing measurable. `PutAsync` still takes 1 µs, nearly all in misses: a call has one write, so it has nothing to overlap them with.
+- **The leader applies its own entries from the uncompressed draft** (`experiments/write-patches`): 3.16, 3.07 and 3.13 µs per write against 3.16, 3.37 and 3.17. That is too little for applying other bytes than the log has.
 - **A second path for healthy sessions**, which appends a write straight to its stream's message, might save 0.5 µs. Every failure rule would exist twice. Not built.
 - **No compression** would save 1.0 µs, less the copies of twice the bytes. The disk is the limit before the CPU is, so it stays.
 
@@ -77,6 +78,9 @@ On 32 quiet cores, 22b6ef1c alternated with 2528c629, which also has the frames,
 | `quiet`: write p50; p99, ms | 2.6, 2.5, 2.6; 5.4, 6.2, 7.0 | 2.0, 2.3, 2.4; 4.4, 5.4, 5.3 |
 | `hot-shard` with subscribers: write p50; p99, ms | 3.4, 3.4, 3.8; 8.1, 7.3, 9.2 | 3.0, 3.1, 3.2; 6.5, 6.2, 6.6 |
 | `hot-shard`: ceiling, thousands per second | 274, 346, 301 | 403, 447, 396 |
+
+**The ceiling misses its goal of 500,000/s.** On a single node with four cores, applying took 1.4 µs per write, which would allow 700,000/s, and was busy 59% of the time at 409,000/s.
+What it waits for was not established. The candidates are the store's rate limit during flushes, and the load, whose writers each wait for their whole window of 2 MiB.
 
 ## The write gap after a kill
 
