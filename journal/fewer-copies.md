@@ -119,4 +119,4 @@ At 750,000 writes/s with erasure, the log and history write 1.2 GB/s, over half 
 
 Runs keep an entry for each deleted key until the next base merge, so a scan for one key took 323 ms behind a million deleted ones. Forcing that merge would not help a large shard with one gap.
 A page of a snapshot now continues in the tree of the last checkpoint, once it has met 256 deleted keys and four for each live one, and 8,192 deletes cause a checkpoint within 12 s.
-With 300 of 30,000 keys left, a snapshot reads under 2,000 entries. A root that lies in a run still pays for the deleted keys, and so does any root until that checkpoint.
+That scan now takes 3 ms, as before the deletion, in one run. With 300 of 30,000 keys left, a snapshot reads under 2,000 entries. A root that lies in a run still pays for the deleted keys, and so does any root until that checkpoint.
