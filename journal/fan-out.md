@@ -76,14 +76,23 @@ An idle HTTP follower of a prefix on 512 busy shards now gets 0.1 KB/s over 90 s
 
 ## Spread displays on 32 cores
 
-`peak --spread-displays --duration 10s --records 3000000`, one run each, with profiles. The goal of 80% of `peak`'s capacity is **not met**, and 30,000 consumers were not run: the machines allow 20,000 descriptors.
+`peak --spread-displays` for 8 to 10 s, on 2 or 3 million records; each row is one run. The goal of 80% of `peak`'s capacity is **not met**, and 30,000 consumers were not run: the machines allow 20,000 descriptors.
 
 | Writes/s | Result | Cores, nodes + load | Displays' apply p99, ms | Worst shard |
 |--:|---|--:|--:|--:|
 | 100,000 | Passed, without a page | 11.3 + 8.9 | 170 | 240 |
 | 300,000, not spread | Passed, without a page | 14.2 + 9.2 | 193 | 279 |
-| 300,000 | Failed, with 163 MB of pages | 18.3 + 9.5 | 1,065 | 3,080 |
+| 300,000 | Failed | 18.3 + 9.5 | 1,065 | 3,080 |
+| 300,000, twice on a new machine with a contended host | Failed, and did not end within 45 s | 15.4 + 8.8 | 918 in one | 1,704 in one |
+| 450,000 | Passed, without a page | 16.4 + 9.8 | 430 | 549 |
 | 450,000 and 620,000 | Did not end within 60 s | All | | |
+| 620,000 | Failed, at 607,000 | 21.0 + 13.3 | 1,491 | 2,949 |
+
+**The layout is cheap enough, but not stable.** In the run that passed at 450,000, each node had its 300,000 joins within 2 s, and its ticks then took at most 0.2 s. In the failed runs with counters, ticks took 0.4 to 0.9 s,
+and hundreds of streams ended within 2 s. At 300,000, feeds also removed up to 100,000 members for a confirmation older than 1 s. The joins that followed made the next ticks late.
+
+Letting a stream of such followers be silent for 1.5 s did not help, and was removed: with three pauses of a node for 0.7 s, on 4 cores, there were 198,000 and 189,000 joins against 198,000 twice. What ends those streams is
+not established. Next: count the ends by cause, keep members whose replica is confirmed when only the tick is late, and limit the joins per tick.
 
 ## What still stands in the way
 
