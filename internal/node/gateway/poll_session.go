@@ -80,8 +80,10 @@ func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.Foll
 	}
 	s := &pollSession{pageQuota: pageQuota{account, isJSON}, request: request, encode: encode, cancel: cancel, ended: make(chan struct{}),
 		isOpened: make(chan struct{}, 1), isChanged: make(chan struct{}, 1), cursors: map[uint32]client.Cursor{}, isCaughtUp: map[uint32]bool{}, shardCount: -1}
+	// An idle shard may get no batch, and its cursor must still match. An assignment removes those of other members.
+	maps.Copy(s.cursors, follow.cursors)
 	if request.Group == "" {
-		s.cursors, s.shardCount = maps.Clone(follow.cursors), len(shards)
+		s.shardCount = len(shards)
 	}
 	go func() {
 		defer close(s.ended)

@@ -152,6 +152,29 @@ func testPollSurvivesLostResponsesAndOtherNodes(t *testing.T, f *fixture) {
 	}
 }
 
+func testPollOfMemberHonorsRewoundCursors(t *testing.T, f *fixture) {
+	p, expected := newPoller(url.Values{"prefix": {"rewound/"}, "group": {"polled-rewound"}, "member": {"1"}}), map[string]string{}
+	f.putPolledValues(expected, "rewound/", 20, "value")
+	p.pollUntil(expected, f)
+	p.pollUntilCaughtUp(f)
+	// A poll with a damaged cursor ends the session, so that the next one starts with current cursors and sends no batch.
+	form := maps.Clone(p.parameters)
+	form.Set("cursor", "damaged")
+	f.send("POST /v1/poll", form.Encode()).requireError(http.StatusBadRequest, "invalid_argument")
+	for assignedCount := 0; assignedCount < shardCount; {
+		response := p.sendPoll(f, "100ms")
+		if p.applyResponse(t, response); response.Assignment != nil {
+			assignedCount = len(response.Assignment.Shards)
+		}
+	}
+
+	restarted := newPoller(p.parameters)
+	for pollCount := 0; pollCount < 50 && len(restarted.contents) < len(expected); pollCount++ {
+		restarted.applyResponse(t, restarted.sendPoll(f, "100ms"))
+	}
+	require.Equal(t, expected, restarted.contents)
+}
+
 func testPollOverGRPC(t *testing.T, f *fixture) {
 	request := &rootdiffv1.PollRequest{Follow: &rootdiffv1.FollowRequest{Prefixes: [][]byte{[]byte("{grpc-polled}")}, OldValues: true}}
 	for index, value := range []string{"1", "2", "3"} {

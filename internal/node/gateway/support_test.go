@@ -44,7 +44,8 @@ func TestGateway(t *testing.T) {
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
 		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges, "ReadsOfThePast": testReadsOfThePast,
 		"PollSkipsStates": testPollSkipsStates, "PollSurvivesLostResponsesAndOtherNodes": testPollSurvivesLostResponsesAndOtherNodes, "PollOverGRPC": testPollOverGRPC,
-		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"PollOfMemberHonorsRewoundCursors": testPollOfMemberHonorsRewoundCursors,
+		"GRPCColumns":                      testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}
