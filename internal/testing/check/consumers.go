@@ -84,7 +84,7 @@ func (r *run) runWatcher(ctx context.Context, index int) {
 		restartAt := r.getTime() + drawDuration(random, 0, 4*time.Second)
 		options := client.WatchOptions{Shards: r.shards, Cursors: slices.Collect(maps.Values(cursors))}
 		options.OnHeartbeat = func(staleShards []uint32) {
-			r.recordHeartbeat("watcher", staleShards, func(shard uint32) (Position, bool) { return r.watched[index][shard], cursors[shard] != "" })
+			r.recordHeartbeat("watcher", Filter{}, staleShards, func(shard uint32) (Position, bool) { return r.watched[index][shard], cursors[shard] != "" })
 		}
 		err = store.Watch(ctx, options, func(_ context.Context, doorbells []client.Doorbell) error {
 			now := r.getTime()
@@ -207,7 +207,7 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 			return loaded, nil
 		},
 		OnHeartbeat: func(staleShards []uint32) {
-			r.recordHeartbeat("follower", staleShards, func(shard uint32) (Position, bool) {
+			r.recordHeartbeat("follower", follower.Filter, staleShards, func(shard uint32) (Position, bool) {
 				position, found := caughtUp[shard]
 				return position, found
 			})
@@ -244,6 +244,28 @@ func (r *run) followUntilError(ctx context.Context, random *rand.Rand, follower 
 	})
 }
 
+// hasFinalContents requires r.mutex. A follower with prefixes needs a final root only if a write may have changed its keys since its last diff.
+func (r *run) hasFinalContents(follower *Follower) bool {
+	positions := map[uint32]Position{}
+	for _, batch := range follower.Batches {
+		if batch.IsDone {
+			positions[batch.Shard] = batch.Target.Position
+		}
+	}
+	isBehind := func(shard uint32) bool { return positions[shard].compare(r.history.Final[shard].Root.Position) < 0 }
+	if len(positions) < len(r.shards) {
+		return false
+	}
+	if len(follower.Filter.Prefixes) == 0 {
+		return !slices.ContainsFunc(r.shards, isBehind)
+	}
+	return !slices.ContainsFunc(r.history.Writes, func(write *Write) bool {
+		mayBeLater := write.Outcome == OutcomeUnknown || write.Outcome == OutcomeChanged && write.Position.compare(positions[write.Shard]) > 0
+		return mayBeLater && isBehind(write.Shard) &&
+			slices.ContainsFunc(write.Operations, func(operation Operation) bool { return follower.Filter.selectsKey(operation.Key) })
+	})
+}
+
 // awaitFollowers waits until the running followers have the final roots. The validator reports a timeout.
 func (r *run) awaitFollowers(ctx context.Context) {
 	_ = retryUntilSuccess(ctx, recoveryTimeout/3, func(context.Context) error {
@@ -257,13 +279,7 @@ func (r *run) awaitFollowers(ctx context.Context) {
 			followers = append(slices.Clip(followers), &r.history.Group.Storage)
 		}
 		for _, follower := range followers {
-			isCurrent := map[uint32]bool{}
-			for _, batch := range follower.Batches {
-				if batch.IsDone && batch.Target.Position.compare(r.history.Final[batch.Shard].Root.Position) >= 0 {
-					isCurrent[batch.Shard] = true
-				}
-			}
-			if follower.IsFinal && len(isCurrent) < len(r.shards) {
+			if follower.IsFinal && !r.hasFinalContents(follower) {
 				return errors.New("a follower is behind")
 			}
 		}

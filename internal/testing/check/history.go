@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -220,6 +222,7 @@ type FreshnessClaim struct {
 	Shard    uint32
 	Position Position
 	At       time.Duration
+	Filter   Filter `json:",omitzero"`
 }
 
 // Change is a line of a diff. Kind is "add", "update" or "delete". Values that were not requested,
@@ -234,6 +237,10 @@ type Change struct {
 type Filter struct {
 	Prefixes            []string `json:",omitzero"`
 	KeysOnly, OldValues bool     `json:",omitzero"`
+}
+
+func (f Filter) selectsKey(key string) bool {
+	return len(f.Prefixes) == 0 || slices.ContainsFunc(f.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 }
 
 // Diff is one diff, over all the calls that resumed it.

@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 	"time"
 )
@@ -379,9 +378,8 @@ func (s *shardModel) computeDiff(from *Root, to Root, filter Filter) (changes []
 	}
 	for _, key := range slices.Sorted(maps.Keys(keys)) {
 		change := Change{Kind: "update", Key: key, OldValue: s.getValue(key, fromIndex), Value: s.getValue(key, toIndex)}
-		isSelected := len(filter.Prefixes) == 0 || slices.ContainsFunc(filter.Prefixes, func(prefix string) bool { return strings.HasPrefix(key, prefix) })
 		switch {
-		case !isSelected || change.OldValue == change.Value:
+		case !filter.selectsKey(key) || change.OldValue == change.Value:
 			continue
 		case change.OldValue == Hash{}:
 			change.Kind = "add"
@@ -397,6 +395,19 @@ func (s *shardModel) computeDiff(from *Root, to Root, filter Filter) (changes []
 		changes = append(changes, change)
 	}
 	return changes, true
+}
+
+// skipUnmatchedRoots returns the last observed position, from position on, before which no key of filter has changed. A follower with
+// prefixes gets no batch for those roots.
+func (s *shardModel) skipUnmatchedRoots(position Position, filter Filter) Position {
+	index, found := s.findRoot(position)
+	if !found || len(filter.Prefixes) == 0 {
+		return position
+	}
+	for index+1 < len(s.roots) && !slices.ContainsFunc(s.roots[index+1].changedKeys, filter.selectsKey) {
+		index++
+	}
+	return s.roots[index].Position
 }
 
 // newAcknowledgedPositionLookup returns a function that gives the highest position acknowledged before a time.

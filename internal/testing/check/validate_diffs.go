@@ -198,7 +198,7 @@ func (m *model) replayFollower(name string, follower *Follower, verdict *Verdict
 		}
 	}
 	for shard, final := range m.Final {
-		if root := shards[shard].root; follower.IsFinal && (root == nil || root.Position.compare(final.Root.Position) < 0) {
+		if root := shards[shard].root; follower.IsFinal && (root == nil || m.shards[shard].skipUnmatchedRoots(root.Position, follower.Filter).compare(final.Root.Position) < 0) {
 			verdict.addViolation("%s, shard %d: expected to end at %s, actual %v", name, shard, final.Root, root)
 		}
 	}

@@ -83,7 +83,8 @@ func newSample() *sample {
 		prior = s.roots[generation].Hash
 	}
 	s.Doorbells = append(s.Doorbells, Doorbell{1, 0, Hash{}, s.roots[0], millisecond}, Doorbell{1, 0, s.roots[0].Hash, s.roots[1], 16 * millisecond})
-	s.FreshnessClaims = []FreshnessClaim{{"watcher", 0, s.roots[2].Position, 3600 * millisecond}, {"follower", 0, s.roots[3].Position, time.Minute}}
+	s.FreshnessClaims = []FreshnessClaim{{"watcher", 0, s.roots[2].Position, 3600 * millisecond, Filter{}}, {"follower", 0, s.roots[3].Position, time.Minute, Filter{}},
+		{"follower without changes", 0, s.roots[2].Position, time.Minute, Filter{Prefixes: []string{"unwritten"}}}}
 	s.Scans = []*Scan{
 		{Prefix: "p/", UsesHTTP: true, Records: []ScanRecord{{"p/a", a1}, {"p/b", b1}}, Call: 16 * millisecond, Return: 20 * millisecond},
 		{Prefix: "p/", Limit: 1, KeysOnly: true, Records: []ScanRecord{{Key: "p/a"}}, Call: 50 * millisecond, Return: 60 * millisecond},
@@ -325,8 +326,9 @@ var invalidHistories = map[string]map[string]func(*sample){
 		},
 	},
 	"staleness_reported": {
-		"listed too late": func(s *sample) { s.FreshnessClaims[0].At += 10 * millisecond },
-		"never listed":    func(s *sample) { s.FreshnessClaims[1].Position = s.roots[2].Position },
+		"listed too late":               func(s *sample) { s.FreshnessClaims[0].At += 10 * millisecond },
+		"with changes under its prefix": func(s *sample) { s.FreshnessClaims[2].Filter.Prefixes = []string{""} },
+		"never listed":                  func(s *sample) { s.FreshnessClaims[1].Position = s.roots[2].Position },
 	},
 	"diffs_exact": {
 		"missing key":  func(s *sample) { s.Diffs[0].Changes = s.Diffs[0].Changes[:1] },
