@@ -73,13 +73,16 @@ test("EventSource resumes several shards exactly, also through a node that is st
   const writeKey = (kind: "put" | "delete", key: string) => cluster.writeBatch([kind === "put" ? { kind, key, value: "1" } : { kind, key }]);
   const { shard } = await writeKey("put", "{oslo}/1");
   const otherShard = (shard + 1) % 8;
+  let otherPrefix: string;
+  do otherPrefix = `{${crypto.randomUUID()}}/`;
+  while ((await writeKey("put", otherPrefix.slice(0, -1))).shard !== otherShard);
 
   const executablePath = process.env.CHROMIUM_PATH ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", "--disable-sync"] });
   context.after(() => browser.close());
   const page = await browser.newPage();
   await page.goto(`http://127.0.0.1:${(proxy.address() as AddressInfo).port}/livez`);
-  await page.evaluate(buildPageScript(`shards=${shard},${otherShard}&prefix=${encodeURIComponent("{oslo}/")}`));
+  await page.evaluate(buildPageScript(`shards=${shard},${otherShard}&prefix=${encodeURIComponent("{oslo}/")}&prefix=${encodeURIComponent(otherPrefix)}`));
   const waitForKeys = (expected: string[]) => waitUntil(async () => assert.deepEqual(await page.evaluate(() => [...state.keys].sort()), expected));
   await waitForKeys(["{oslo}/1"]);
 
@@ -87,7 +90,10 @@ test("EventSource resumes several shards exactly, also through a node that is st
     await writeKey("put", "{oslo}/2");
     await waitForKeys(["{oslo}/1", "{oslo}/2"]);
     // The last event before the outage is of the other shard.
-    while ((await writeKey("put", `other/${crypto.randomUUID()}`)).shard !== otherShard);
+    await writeKey("put", `${otherPrefix}1`);
+    await waitForKeys(["{oslo}/1", "{oslo}/2", `${otherPrefix}1`].sort());
+    await writeKey("delete", `${otherPrefix}1`);
+    await waitForKeys(["{oslo}/1", "{oslo}/2"]);
     await page.waitForFunction((expected) => state.lastShard === expected, otherShard);
 
     switchTarget(outageTarget);
