@@ -127,5 +127,6 @@ Each entry records one design decision: the problem, the options with their meas
 - [Separate machines](separate-machines.md): the checker with real power losses and partitions.
 - [Failure scenarios](failure-scenarios.md): fault suites on real processes.
 - [Test of recovery, time and backups](feature-test.md): model-labelled findings on real processes.
+- [Test of trees, frames, rate limits and polls](limit-testing.md): model-labelled findings on real processes.
 - [Design review](design-review.md): model-labelled findings on the design.
 - [Library review](library-review.md): model-labelled findings on dependencies and defaults.
