@@ -126,6 +126,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [The cluster simulation](cluster-simulation.md): a whole cluster in virtual time.
 - [Separate machines](separate-machines.md): the checker with real power losses and partitions.
 - [Failure scenarios](failure-scenarios.md): fault suites on real processes.
+- [Testing the rewritten data plane](data-plane-testing.md): a model-labelled model check on real processes.
 - [Test of recovery, time and backups](feature-test.md): model-labelled findings on real processes.
 - [Test of trees, frames, rate limits and polls](limit-testing.md): model-labelled findings on real processes.
 - [Design review](design-review.md): model-labelled findings on the design.
