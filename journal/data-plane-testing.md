@@ -27,9 +27,10 @@ So a temporary program loaded a cluster through the Go client and HTTP, and comp
 | Connections of clients that stall for up to 7 s, split reads and writes, and are reset | 1,464 of those, kills, pauses | 84,000 | 185,000 | Passed |
 | Release limits, with the log's `O_DIRECT` confirmed on a node, twice | 12 power losses, 8 of them of a majority or all | 975,000 | 226,000 | Passed |
 | `bench failover --scale 0.015 --shards 48 --spread-displays --tls --binary-keys --delete-heavy` | Its own | | | Passed |
-| `bench storm --scale 0.02 --shards 48 --spread-displays --tls` | Its own | | | No violation. It **failed** the 2 s bound on the first doorbells with 6.2 s, at a load average of 85 on 32 cores. Not repeated |
+| `bench storm --scale 0.02 --shards 48 --spread-displays --tls` | Its own | | | No violation. It **failed** the 2 s bound on the first doorbells with 6.2 s, on a saturated machine |
 
-With 512 shards, the storm's five nodes took 1.3 GiB each, and exceeded the test's 8 GB.
+The storm's five nodes took 1.3 GiB each without a memory limit, and two runs exceeded the test's 8 GB. On a quieter machine, with `--duration 30s` and a limit of 800 MiB, it
+failed the same bound with 5.8 s, and the code before the rewrite with 4.3 s, in one run each. That is the known issue K23. Whether it has become worse is open.
 
 `check --seed 90211 --shards 18 --rate 1800` with small limits **failed** twice on the saturated cores: a drain was still fetching history after 60 s. It made progress throughout, and no answer was wrong.
 In the first run, the held consumer's first root also expired before its hold was placed. A drain alone at that load took 23.5 s, and 35.9 s before the rewrite, in one run each.
