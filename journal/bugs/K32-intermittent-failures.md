@@ -16,6 +16,7 @@
   | `TestReadsOfTheLargestValuesStayWithinTheMemoryLimit/Diff/HTTP`: a heap of 752 MiB at a limit of 256 MiB, on an overloaded host | Garbage that outran the collector: with 32 threads on 3 busy cores, up to 250 MB was allocated during one mark phase. 58% of it was buffers that had grown for JSON escapes, which no pool accepted | They now come from the pool, and a diff recycles a page that it discards. Under that load the peaks of HTTP diffs, range reads and follows were 251 to 347 MiB in 14 runs, against 248 to 487 MiB in 12 before. The test allows 512 MiB |
   | `TestUpgradeFromRelease`: "the procedure outlasted the load" | The upgrade took 11 s of the load's 40 s, and the steps after it 30 s. Those are mostly diffs, which yield to writes on a busy host. Run alone, the test also built the program within that time | The build precedes the load, and the test no longer runs beside the others of its package. The limit of 38 s covers the upgrade and the diffs, one after another. They had been concurrent for a while, which a second reader (a model) found looser |
   | `TestQueuedWritesOfAPrefixDeletionStayOutOfAReplacingCluster`, once under the race detector | The step was sent before the client had noticed the kill, so `outcome_unknown` was right | The test then sends a second step, which must be `unavailable`: 0 of 40 |
+  | `linearizable` in the simulation's `zones`, seed 1: no result in 5 minutes | The checker searched all keys of a shard together, and each expiry is an operation of unknown outcome that lasts up to 2 s | It searches keys that share no batch apart. The saved history has a linearization, found in 10 ms |
   | `TestSlowFollowerFallsBackToOneNetDiff`, 7 of 1,440 runs under contention | The test resumed its handler before the last doorbell had arrived, which then caused a fifth batch | It waits for that doorbell, with the same limit: 0 of 1,440 |
   | `linearizable` and `roots_committed` in `TestGrowthFromThreeToSixNodesUnderLoad`, in a run that was aborted after minutes without free memory | Probably the checker. An aborted run had no final contents, so `loadReceipts` assumed that followers lag by under 10 s, and ruled out timed-out writes whose receipts reads had returned. Doorbells lagged by 149 s | The history was not kept. A tester reproduced both verdicts for a correct history, and that is fixed: [rec4-1](rec4-1-aborted-check-reports-false-violations.md) |
   | `cluster_recovers`, seed 21 of `-small-limits` for 290 s on 4 cores: after `drain_node`, two new replicas fetched history for 65 s | In two traced repeats, the copy of the files outlasted the retention of 8 s and was discarded. The repair then replayed from the first generations, in the small pages of that build, and slept for three quarters of the time, which is the most that it yields | Slow, not starved, and unchanged. It repeated in 3 of 3 runs of `--faults drain_node` at 4,000 or 5,000 writes/s on 4 cores beside busy loops. The traced repairs read at least 15 pages in every 3 s, towards a fixed root. A repair waits without bound only while the node receives snapshots, which is intended |

@@ -94,6 +94,38 @@ func (s *shardModel) listRegisterOperations() (operations []porcupine.Operation,
 	return operations, readCount
 }
 
+// partitionByKeys divides operations into parts that share no key. Linearizability is local, so operations have a
+// linearization exactly if each part has one, and a long operation then does not multiply the search of the other parts.
+func partitionByKeys(operations []porcupine.Operation) [][]porcupine.Operation {
+	parents := map[string]string{}
+	findRoot := func(key string) string {
+		for parent, found := parents[key]; found; parent, found = parents[key] {
+			key = parent
+		}
+		return key
+	}
+	firstKeys := make([]string, len(operations))
+	for index, operation := range operations {
+		switch input := operation.Input.(type) {
+		case Read:
+			firstKeys[index] = input.Key
+		case *Write:
+			firstKeys[index] = input.Operations[0].Key
+			for _, other := range input.Operations[1:] {
+				if root, otherRoot := findRoot(firstKeys[index]), findRoot(other.Key); root != otherRoot {
+					parents[otherRoot] = root
+				}
+			}
+		}
+	}
+	parts := map[string][]porcupine.Operation{}
+	for index, operation := range operations {
+		root := findRoot(firstKeys[index])
+		parts[root] = append(parts[root], operation)
+	}
+	return slices.Collect(maps.Values(parts))
+}
+
 // narrowIntervals returns a copy of operations in which each applied write without a return time returns
 // returnCount other returns after its call. Counting returns instead of time skips outages. A write that
 // may never have applied keeps its interval, because only the end of the history can stand for that.
@@ -171,11 +203,15 @@ func validateLinearizability(m *model, verdict *Verdict) {
 				violations[shard] = fmt.Sprintf("no linearization includes %+v, whose value was overwritten before its call", read)
 				return
 			}
-			switch checkOperations(operations, timeout) {
-			case porcupine.Illegal:
-				violations[shard] = "no linearization includes " + describeIllegalHistory(operations, timeout)
-			case porcupine.Unknown:
-				violations[shard] = fmt.Sprintf("no linearization was found in %s", timeout)
+			for _, part := range partitionByKeys(operations) {
+				switch checkOperations(part, timeout) {
+				case porcupine.Illegal:
+					violations[shard] = "no linearization includes " + describeIllegalHistory(part, timeout)
+					return
+				case porcupine.Unknown:
+					violations[shard] = fmt.Sprintf("no linearization was found in %s", timeout)
+					return
+				}
 			}
 		})
 	}
