@@ -96,6 +96,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 ## Speed
 
+- [Sync capacity](sync-capacity.md): the new data plane as a whole, and what limits it.
 - [Where the time goes](where-the-time-goes.md): phases, tails and limits at full size.
 - [The write path](write-path.md): the cost of a write in a replica.
 - [Frames beside gRPC](frames.md): the cost of a message, and polling.

@@ -110,8 +110,8 @@ func partitionByKeys(operations []porcupine.Operation) [][]porcupine.Operation {
 		case Read:
 			firstKeys[index] = input.Key
 		case *Write:
-			firstKeys[index] = input.Operations[0].Key
-			for _, other := range input.Operations[1:] {
+			for _, other := range input.Operations {
+				firstKeys[index] = input.Operations[0].Key
 				if root, otherRoot := findRoot(firstKeys[index]), findRoot(other.Key); root != otherRoot {
 					parents[otherRoot] = root
 				}

@@ -1,0 +1,46 @@
+# Sync capacity with the new data plane
+
+## Problem
+
+The parts of the data plane were rewritten and measured separately, mostly in runs of 10 s. This entry measures their sum with `bench peak`, on virtual machines with 32 AMD EPYC vCPUs, some without AVX-512.
+"Host wait" is the time for which the vCPUs waited for the host during the whole run. Latencies are in milliseconds, and no run found a wrong answer.
+
+## The default run: 300,000 writes/s for 60 s
+
+The two builds alternated, with the same workloads and seeds 7101 to 7103.
+
+| Commit | Passed | Write p99 | Apply p99 | Nodes' µs per write | Load's µs | Host wait, s |
+|---|--:|---|---|---|---|---|
+| `8e7ec58` | 0/3 | 868, 426, 786 | 1,933, 1,147, 1,884 | 63, 60, 61 | 27, 28, 29 | 169, 6, 2 |
+| `a876e1e8` | 3/3 | 100, 78, 114 | 467, 397, 426 | 52, 49, 47 | 29, 29, 27 | 25, 3, 1 |
+
+Latency fell several times, but CPU time by only a fifth. Both builds use what the machine has: an overloaded node lengthens its intervals, and one with spare cores shortens them.
+The new build delivered 945–953 million doorbells, and the old one 360–536 million.
+
+## Higher rates
+
+| Offered | Duration; records | Commit | Achieved | Apply p99 | Cores: nodes; load | Host wait, s | Result |
+|--:|---|---|--:|--:|---|--:|---|
+| 500,000 | 12 s; 8 million | `61a022b3` | 471,000 | 4,850 | 18.1; 17.1 | 8 | Failed; the first run on its machine |
+| 600,000 | The same | `f1bcfb47` | 578,000 | 1,557 | 16.8; 9.0 | 2 | Failed |
+| 700,000 | The same | Those two | 544,000–606,000 | 4,456–6,740 | 13.3–17.7; 7.6–10.2 | 2–5 | Failed three times |
+| 850,000 | The same | `f1bcfb47` | 557,000 | 20,972 | 12.9; 5.5 | 7 | Failed |
+| 800,000 | 10 s; 5 million, **on a tmpfs** | `f1bcfb47` | 790,000 | 901 | 18.7; 11.2 | 0 | Passed |
+| 800,000 | 10 s; 5 million | `fdfadb3b` | 764,000 | 1,491 | 18.3; 9.3 | 0 | Failed; another run, with 88 s of host wait, did not end |
+| 700,000 | 60 s; 20 million | `b6145322` | 422,000 | 47,186 | 13.3; 8.3 | 838 | Failed, and did not drain in time |
+| 600,000 | The same | The same | 346,000 | 58,196 | 11.3; 8.2 | 595 | The same, with 167,264 failed writes |
+| 500,000 | The same | The same | 363,000 | 51,905 | 11.0; 6.6 | 544 | The same, with 761 failed writes |
+| 400,000 | The same | The same | 399,000 | 1,622 | 15.2; 8.4 | 2 | Failed |
+| 300,000 | The same | The same | 300,000 | 492 | 14.5; 8.3 | 3 | Passed |
+
+With the [direct log](raft-fast-path.md), a run of 10 s also passed at 800,000/s on the disk, at 24 µs per write in the nodes and 12 in the load.
+The three runs with over 500 s of host wait say little about capacity, but show that overload lowers throughput: each had over 13,000 resubscriptions.
+
+**Wrong guess: that short runs rank the work correctly.** They suggested 800,000/s, and a minute on the default records holds under half of that.
+
+## What stands in the way
+
+1. **The disk path, before the CPU.** At 400,000/s the run failed with 8 idle cores. In a run at 550,000/s with a short retention, every store waited for a flush, and flushes waited for `fdatasync` ([fewer copies](fewer-copies.md)).
+   The cause at 400,000/s was not traced. A write puts about 1 KB on the disk. This one took 2.0–2.4 GB/s with direct I/O, but 0.3 GB/s through a fresh page cache, and stayed 78% busy after the load, probably with discards.
+2. **Fixed costs.** Between 300,000 and 790,000/s a further write costs the nodes 14 µs, and 7.8 cores do not depend on the rate: messages, doorbells, pushes and publish points. A send takes 10 µs [in the kernel](frames.md), so only fewer messages help.
+3. **The load.** It takes 12 µs per write at 800,000/s, against a budget of 7. With bursts of half the rate, 1,000,000/s leaves about 25 µs for both sides, which now take 36.
