@@ -38,6 +38,11 @@ The three runs with over 500 s of host wait say little about capacity, but show 
 
 **Wrong guess: that short runs rank the work correctly.** They suggested 800,000/s, and a minute on the default records holds under half of that.
 
+## Sustained
+
+`peak --sustained` at 300,000/s failed twice on `b6145322`, with 939 and 930 s of host wait. The first run ended after 170 s, when a consumer had fallen behind the retention of 60 s; 2,186 writes had failed.
+The second finished with exact copies and an apply p99 of 12.5 s. They had 33,000 and 21,000 resubscriptions. **The sustained capacity on a quiet host is not measured**, so it is not known to exceed the 200,000/s of `8e7ec58`.
+
 ## What stands in the way
 
 1. **The disk path, before the CPU.** At 400,000/s the run failed with 8 idle cores. In a run at 550,000/s with a short retention, every store waited for a flush, and flushes waited for `fdatasync` ([fewer copies](fewer-copies.md)).
