@@ -2,7 +2,7 @@ version: "2"
 run:
   timeout: 15m
   allow-parallel-runners: true
-  build-tags: [cluster, netns, browser, postgres, s3, simulation]
+  build-tags: [clients, cluster, netns, browser, postgres, s3, simulation]
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, forbidigo, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]

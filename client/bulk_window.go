@@ -11,6 +11,10 @@ import (
 const (
 	// targetBulkDelay is the queueing delay that bulk pages may cause on their way from a node to this process.
 	targetBulkDelay = 15 * time.Millisecond
+	// Below emptyLinkDelay the limit grows by at least emptyLinkGain per round trip. It would otherwise take a minute to fill the
+	// link from a node with a long queue, and the pauses of nodes would keep it at its minimum.
+	emptyLinkDelay = targetBulkDelay * 2 / 3
+	emptyLinkGain  = 0.25
 	// minTransitLifetime keeps a lasting rise of the round trip, as after a route change, from counting as queueing forever.
 	minTransitLifetime = time.Minute
 )
@@ -47,7 +51,11 @@ func (w *bulkWindow) getRangePageBytes() uint32 {
 // half to double, plus one smallest page, through which competing clients converge on equal shares.
 func (w *bulkWindow) recordPage(byteCount int, latency, delay time.Duration) {
 	limitBytes := w.getLimitBytes()
-	gain := min(max(float64(targetBulkDelay-delay)/float64(latency), -0.5), 1) + wire.FirstPageBytes/float64(limitBytes)
+	minGain := -0.5
+	if delay < emptyLinkDelay {
+		minGain = emptyLinkGain
+	}
+	gain := min(max(float64(targetBulkDelay-delay)/float64(latency), minGain), 1) + wire.FirstPageBytes/float64(limitBytes)
 	if delay > targetBulkDelay || 2*w.inFlightBytes >= limitBytes {
 		w.growthBytes = max(limitBytes+int(gain*float64(min(byteCount, limitBytes))), wire.FirstPageBytes) - wire.FullPageBytes
 	}
@@ -55,9 +63,10 @@ func (w *bulkWindow) recordPage(byteCount int, latency, delay time.Duration) {
 
 // bulkQueue holds the bulk page requests of a cluster until its bulkWindow has room, in FIFO order.
 type bulkQueue struct {
-	mutex   sync.Mutex
-	window  bulkWindow
-	waiting []*readCall
+	mutex           sync.Mutex
+	window          bulkWindow
+	waiting         []*readCall
+	schedulingDelay schedulingDelay
 }
 
 // bulkState is the part of a readCall that passes through a bulkQueue. Only its first attempt counts.
@@ -69,6 +78,8 @@ type bulkState struct {
 	// expiry is not nil while the call counts as in flight. bulkQueue.mutex guards it.
 	expiry *time.Timer
 	sentAt time.Duration
+	// priorSchedulingDelay is the sum of the bulkQueue at sentAt.
+	priorSchedulingDelay time.Duration
 }
 
 // copyWindow returns the current state of the window.
@@ -95,14 +106,16 @@ func (q *bulkQueue) submitCall(call *readCall) {
 func (q *bulkQueue) admitCall(call *readCall) {
 	q.window.inFlightBytes += call.windowBytes
 	call.expiry = time.AfterFunc(2*writeAgePeriod, func() { q.finishCall(call, 0, 0) })
+	q.scheduleProbe()
 }
 
-// finishCall ends the attempt of call. A latency of 0 leaves the limit alone.
+// finishCall ends the attempt of call. A latency of 0 leaves the limit alone. The part of delay that this process has caused does not count.
 func (q *bulkQueue) finishCall(call *readCall, latency, delay time.Duration) {
 	var admitted []*readCall
 	q.mutex.Lock()
 	if latency > 0 {
-		q.window.recordPage(call.windowBytes, latency, delay)
+		delay -= q.schedulingDelay.getTotal(call.sentAt+latency) - call.priorSchedulingDelay
+		q.window.recordPage(call.windowBytes, latency, max(delay, 0))
 	}
 	if call.expiry != nil {
 		call.expiry.Stop()
@@ -135,6 +148,7 @@ func (r *readCall) recordTransit(page *rootdiffv1.PageReadResult) {
 		if page.GetBulkServiceUs() > 0 {
 			latency = getMonotonicTime() - r.sentAt
 			delay = attempted.observeTransit(r.sentAt, latency, latency-time.Duration(page.BulkServiceUs)*time.Microsecond)
+			attempted.pageLatency.recordPage(r.sentAt+latency, latency)
 		}
 	}
 	if r.windowBytes > 0 {

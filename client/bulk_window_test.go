@@ -1,6 +1,8 @@
 package client
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -13,8 +15,8 @@ import (
 )
 
 // simulateLink has clientCount clients read for 20 s through one FIFO link, after baseLatency for the node and the
-// distance. It returns the longest queueing delay and each client's bytes in the last 10 s.
-func simulateLink(clientCount int, bytesPerSecond float64, baseLatency time.Duration) (maxDelay time.Duration, receivedBytes []int) {
+// distance. The share pausedShare of the pages also reports a pause of its node as delay. It returns the longest queueing delay and each client's bytes in the last 10 s.
+func simulateLink(clientCount int, bytesPerSecond float64, baseLatency time.Duration, pausedShare float64) (maxDelay time.Duration, receivedBytes []int) {
 	type page struct {
 		client, byteCount int
 		sentAt, arrivesAt time.Duration
@@ -23,6 +25,7 @@ func simulateLink(clientCount int, bytesPerSecond float64, baseLatency time.Dura
 		pages           []page
 		now, linkFreeAt time.Duration
 	)
+	random := rand.New(rand.NewPCG(1, 2))
 	windows, receivedBytes := make([]bulkWindow, clientCount), make([]int, clientCount)
 	requestPages := func(client int) {
 		for window := &windows[client]; window.hasRoom(); {
@@ -39,7 +42,11 @@ func simulateLink(clientCount int, bytesPerSecond float64, baseLatency time.Dura
 		arrived := pages[0]
 		now = arrived.arrivesAt
 		window, latency := &windows[arrived.client], now-arrived.sentAt
-		window.recordPage(arrived.byteCount, latency, latency-baseLatency)
+		var pause time.Duration
+		if random.Float64() < pausedShare {
+			pause = 4 * targetBulkDelay
+		}
+		window.recordPage(arrived.byteCount, latency+pause, latency+pause-baseLatency)
 		window.inFlightBytes -= arrived.byteCount
 		requestPages(arrived.client)
 		if now > 10*time.Second {
@@ -56,27 +63,39 @@ func TestBulkWindowsFillALinkAndKeepItsQueueShort(t *testing.T) {
 		clientCount           int
 		bytesPerSecond        float64
 		baseLatency, maxDelay time.Duration
+		pausedShare           float64
 	}{
-		{"one client", 1, 750e6, 5 * time.Millisecond, 25 * time.Millisecond},
-		{"a distant or busy node", 1, 750e6, 150 * time.Millisecond, 25 * time.Millisecond},
-		{"a slow link", 1, 4e6, 5 * time.Millisecond, 50 * time.Millisecond},
-		{"the fleets of one machine", 22, 750e6, 10 * time.Millisecond, 40 * time.Millisecond},
-		{"all consumers of one machine", 188, 750e6, 10 * time.Millisecond, 60 * time.Millisecond},
+		{"one client", 1, 750e6, 5 * time.Millisecond, 25 * time.Millisecond, 0},
+		{"a distant or busy node", 1, 750e6, 150 * time.Millisecond, 25 * time.Millisecond, 0},
+		{"a node with a long queue", 1, 250e6, 300 * time.Millisecond, 40 * time.Millisecond, 0},
+		{"nodes that pause", 8, 750e6, 100 * time.Millisecond, 40 * time.Millisecond, 0.4},
+		{"a slow link", 1, 4e6, 5 * time.Millisecond, 50 * time.Millisecond, 0},
+		{"the fleets of one machine", 22, 750e6, 10 * time.Millisecond, 40 * time.Millisecond, 0},
+		{"all consumers of one machine", 188, 750e6, 10 * time.Millisecond, 60 * time.Millisecond, 0},
 	} {
-		maxDelay, receivedBytes := simulateLink(test.clientCount, test.bytesPerSecond, test.baseLatency)
+		maxDelay, receivedBytes := simulateLink(test.clientCount, test.bytesPerSecond, test.baseLatency, test.pausedShare)
 		totalBytes := 0
 		for _, byteCount := range receivedBytes {
 			totalBytes += byteCount
 		}
 		assert.LessOrEqual(t, maxDelay, test.maxDelay, test.name)
 		assert.Greater(t, float64(totalBytes), 0.85*10*test.bytesPerSecond, test.name)
-		assert.Less(t, slices.Max(receivedBytes), 2*slices.Min(receivedBytes), test.name)
+		maxSpread := 2
+		if test.pausedShare > 0 { // Each window then takes a random walk.
+			maxSpread = 16
+		}
+		assert.Less(t, slices.Max(receivedBytes), maxSpread*slices.Min(receivedBytes), test.name)
 	}
 }
 
 func TestLongDiffRequestsLessWhileItsPagesAreDelayedInTransit(t *testing.T) {
 	t.Parallel()
 	fake, client, expected := startSplittingCluster(t, Config{})
+	// No probe is ever due, so the result does not depend on this process's CPU.
+	queue := &client.cluster.Load().bulkQueue
+	queue.mutex.Lock()
+	queue.schedulingDelay.probeDueAt = math.MaxInt64
+	queue.mutex.Unlock()
 	var lastPageBytes uint32
 	pageCounts := map[uint32]int{}
 	fake.runLocked(func() {

@@ -39,9 +39,16 @@ type Config struct {
 	TLS *tls.Config
 	// Token is a bearer token. Without TLS it is only sent to loopback addresses.
 	Token string
+	// TLSFiles supplies TLS if that is nil. Each new connection reads the files again, so they can be renewed.
+	TLSFiles TLSFiles
+	// TokenFile supplies Token if that is empty. When a token is refused, the calls continue with a new one from this file.
+	TokenFile string
 	// Timeout bounds a call whose context has no deadline: for Diff and Scan each page, and for Watch
 	// and Follow the first contact with the cluster. 0 means 10 s.
 	Timeout time.Duration
+	// Zone is the zone of this process, as in the nodes' --zone. Doorbells, pages and pushes then come from a node in that zone, unless
+	// it is down or behind. Writes, gets and doorbells are unaffected.
+	Zone string
 	// ConsumerName makes Follow report its lag under this name.
 	ConsumerName string
 	// ReadAheadBytes bounds the pages that all long diffs and scans of the client have requested ahead, beyond
@@ -84,24 +91,17 @@ func New(config Config) (*Client, error) {
 	if config.Timeout < 0 {
 		return nil, apierror.New(apierror.InvalidArgument, "Config.Timeout is %s: expected 0 or more", config.Timeout)
 	}
-	if err := rpc.ValidateToken(config.Token); err != nil {
+	if err := config.loadCredentialFiles(); err != nil {
 		return nil, err
 	}
 	config.Endpoints, config.Timeout = slices.Compact(slices.Sorted(slices.Values(config.Endpoints))), cmp.Or(config.Timeout, defaultTimeout)
 	c := &Client{config: config}
-	c.completions.batches = &c.batches
 	for _, endpoint := range config.Endpoints {
 		if err := c.validateAddress(endpoint); err != nil {
 			return nil, err
 		}
 	}
-	options := []grpc.DialOption{grpc.WithIdleTimeout(idleConnectionTimeout)}
-	if config.TLS != nil {
-		options = append(options, rpc.WithCredentials(rpc.NewClientCredentials(config.TLS)))
-	}
-	if config.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(rpc.NewTokenCredentials(config.Token)))
-	}
+	options := append(c.newCredentialOptions(), grpc.WithIdleTimeout(idleConnectionTimeout))
 	if config.Dial != nil {
 		options = append(options, rpc.WithDialer(config.Dial))
 	}

@@ -21,9 +21,12 @@ import (
 // writes, and runs only while there is a request or a subscription.
 const monitorInterval = 100 * time.Millisecond
 
+// maxTickDelay is the delay beyond which a tick is late, so that messages may be waiting for a goroutine.
+const maxTickDelay = monitorInterval / 2
+
 // cluster holds all state that is tied to one cluster ID.
 //
-// Lock order: follower.mutex, shardWriter.mutex or doorbellHub.mutex, then cluster.mutex, node.mutex,
+// Lock order: follower.mutex, writeIntake.mutex, shardWriter.mutex or doorbellHub.mutex, then cluster.mutex, node.mutex,
 // exchange.mutex. bulkQueue.mutex is a leaf. No lock is held during network I/O or a call of user code.
 type cluster struct {
 	client     *Client
@@ -63,7 +66,7 @@ type cluster struct {
 func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount, versionBase: topology.VersionBase,
 		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
-	c.routing.Store(newRoutingTable(topology))
+	c.routing.Store(newRoutingTable(topology, client.config.Zone))
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
 	c.hub.cluster, c.pushes.cluster = c, c
 	c.monitor = time.AfterFunc(time.Hour, c.runMonitor)
@@ -75,6 +78,7 @@ func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 func (c *cluster) close(cause *Error) {
 	c.cancel(cause)
 	c.monitor.Stop()
+	c.drainIntakes()
 	for writer := range c.iterateWriters {
 		writer.abort()
 	}
@@ -192,13 +196,14 @@ func (c *cluster) runMonitor() {
 	// messages first, and makes the ticks of an overloaded process as slow as its streams.
 	runtime.Gosched()
 	now := getMonotonicTime()
-	isLate := now-time.Duration(c.monitorDue.Load()) > monitorInterval/2
+	tickDelay := now - time.Duration(c.monitorDue.Load())
+	isLate := tickDelay > maxTickDelay
 	c.isMonitorArmed.Store(false)
 	if c.lifetime.Err() != nil {
 		return
 	}
 	isActive := c.hub.handleTick(isLate)
-	isActive = c.pushes.handleTick(isLate) || isActive
+	isActive = c.pushes.handleTick(tickDelay) || isActive
 	streams := make([]*exchange, 0, 16)
 	c.mutex.RLock()
 	for _, node := range c.nodes {
@@ -223,10 +228,7 @@ func (c *cluster) runMonitor() {
 			writer.handleTick(now)
 		}
 	}
-	isWriting := c.client.bufferedBytes.Load() > 0
-	if !isWriting {
-		c.client.batches.releaseMemory()
-	}
+	isWriting := c.client.bufferedBytes.Load() > 0 || !c.client.batches.releaseIfUnused()
 	if isActive || isWriting {
 		c.armMonitor()
 	}

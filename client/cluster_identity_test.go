@@ -22,9 +22,14 @@ func (f *fakeCluster) getAddresses() (addresses []string) {
 	return addresses
 }
 
-// newEndpointClient returns a client whose Close may report failed writes.
 func newEndpointClient(t *testing.T, endpoints ...string) *Client {
-	client, err := New(Config{Endpoints: endpoints, Timeout: testTimeout})
+	return newUncheckedClient(t, Config{Endpoints: endpoints})
+}
+
+// newUncheckedClient returns a client whose Close may report failed writes.
+func newUncheckedClient(t *testing.T, config Config) *Client {
+	config.Timeout = testTimeout
+	client, err := New(config)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = client.Close() })
 	return client
@@ -136,8 +141,11 @@ func TestRefusalOfAMinorityIsNoAnswer(t *testing.T) {
 }
 
 func TestRunningClientNeverUsesAClusterThatTakesOverAllAddresses(t *testing.T) {
-	t.Parallel()
-	fake, errDelivered := startFakeCluster(t, 1), errors.New("delivered")
+	runVirtualCluster(t, 1, testTakeoverOfAllAddresses)
+}
+
+func testTakeoverOfAllAddresses(t *testing.T, fake *fakeCluster) {
+	errDelivered := errors.New("delivered")
 	calls := map[string]func(context.Context, *Client) error{
 		"Get":         func(ctx context.Context, c *Client) error { _, err := c.Get(ctx, testKey); return err },
 		"Put":         func(ctx context.Context, c *Client) error { _, err := c.Put(ctx, testKey, nil); return err },
@@ -164,7 +172,7 @@ func TestRunningClientNeverUsesAClusterThatTakesOverAllAddresses(t *testing.T) {
 	}
 	clients := map[string]*Client{}
 	for name := range calls {
-		clients[name] = newEndpointClient(t, fake.getAddresses()...)
+		clients[name] = newUncheckedClient(t, Config{Endpoints: fake.getAddresses(), Dial: fake.getDialer()})
 		_, err := clients[name].GetShardCount(t.Context())
 		require.NoError(t, err)
 	}

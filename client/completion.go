@@ -25,45 +25,27 @@ func interpretOutcome(result WriteResult, outcome wire.Outcome) (WriteResult, er
 	return result, apierror.New(apierror.OutcomeUnknown, "shard %d: the node reported the unknown outcome %d", result.Shard, outcome)
 }
 
-// completion is either an applied batch, or one callback with its error.
+const (
+	// callbackPrefetchDistance is longer than prefetchDistance, since a callback has one cache line and can be short.
+	callbackPrefetchDistance = 16
+	// maxSpareCompletionCount bounds the buffer that a completionQueue keeps.
+	maxSpareCompletionCount = 4096
+)
+
+// completion is the end of an asynchronous write.
 type completion struct {
-	shard uint32
-
-	batch        *writeBatch
-	position     Position
-	ownPositions []byte
-
-	done func(WriteResult, error)
-	err  error
-}
-
-// indexedResult is the result of the transaction at index of a batch, before its outcome is interpreted.
-type indexedResult struct {
-	index  int
+	done   func(WriteResult, error)
 	result WriteResult
-}
-
-// iterateResults yields the transactions of the batch that are not abandoned.
-func (c *completion) iterateResults(yield func(*transaction, indexedResult) bool) {
-	ownPositions := c.ownPositions
-	for index := range c.batch.transactions {
-		pending, result := &c.batch.transactions[index], WriteResult{Shard: c.shard, Position: c.position}
-		if len(ownPositions) > 0 {
-			result.Position, ownPositions = wire.TakeOwnPosition(ownPositions, index, c.position)
-		}
-		if !pending.isAbandoned && !yield(pending, indexedResult{index, result}) {
-			return
-		}
-	}
+	err    error
+	// chargedBytes is its part of completionQueue.queuedBytes.
+	chargedBytes int
 }
 
 // completionQueue runs the callbacks of asynchronous writes in order, on a goroutine that exists only
-// while there are any, so that a slow callback never delays a stream. The write buffer bounds the
-// batches in it.
+// while there are any, so that a slow callback never delays a stream. The write buffer bounds its length.
 type completionQueue struct {
 	// queuedBytes is the memory charged to acknowledged batches whose callbacks have not started.
 	queuedBytes atomic.Int64
-	batches     *batchPool
 
 	mutex        sync.Mutex // Guards the fields below.
 	queue, spare []completion
@@ -74,15 +56,40 @@ type completionQueue struct {
 }
 
 func (q *completionQueue) push(item completion) {
-	q.add(item)
+	q.mutex.Lock()
+	q.queue = append(q.queue, item)
+	q.mutex.Unlock()
 	q.start()
 }
 
-// add queues item. It may wait until the next call of start.
-func (q *completionQueue) add(item completion) {
+// addBatch ends the live transactions of batch, which shard has applied. Their callbacks may wait until the next call of start.
+// It returns the number of asynchronous transactions, and requires the mutex of the batch's writer.
+func (q *completionQueue) addBatch(batch *writeBatch, shard uint32, applied *wire.CommandResult) (asynchronousCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.queue = append(q.queue, item)
+	ownPositions, firstIndex := applied.OwnPositions, len(q.queue)
+	for index := range batch.transactions {
+		pending, result := &batch.transactions[index], WriteResult{Shard: shard, Position: applied.Position}
+		if len(ownPositions) > 0 {
+			result.Position, ownPositions = wire.TakeOwnPosition(ownPositions, index, applied.Position)
+		}
+		if pending.isAbandoned {
+			continue
+		}
+		result, err := interpretOutcome(result, applied.Outcomes[index])
+		if pending.waiter != nil {
+			pending.waiter.complete(result, err)
+			continue
+		}
+		if asynchronousCount++; asynchronousCount == 1 || pending.done != nil || err != nil {
+			q.queue = append(q.queue, completion{done: pending.done, result: result, err: err})
+		}
+	}
+	if asynchronousCount > 0 {
+		q.queue[firstIndex].chargedBytes = batch.chargedBytes
+		q.queuedBytes.Add(int64(batch.chargedBytes))
+	}
+	return asynchronousCount
 }
 
 func (q *completionQueue) start() {
@@ -100,12 +107,9 @@ func (q *completionQueue) runCallbacks() {
 		items := q.queue
 		q.queue = q.spare
 		q.mutex.Unlock()
-		for index := -prefetchDistance; index < len(items); index++ {
-			if ahead := index + prefetchDistance; ahead < len(items) {
-				prefetch.Write(items[ahead].batch)
-			}
-			if ahead := index + prefetchDistance/2; ahead >= 0 && ahead < len(items) && items[ahead].batch != nil {
-				prefetch.Closure(&items[ahead].batch.firstTransactions[0].done)
+		for index := -callbackPrefetchDistance; index < len(items); index++ {
+			if ahead := index + callbackPrefetchDistance; ahead < len(items) {
+				prefetch.Closure(&items[ahead].done)
 			}
 			if index >= 0 {
 				q.complete(&items[index])
@@ -113,35 +117,25 @@ func (q *completionQueue) runCallbacks() {
 		}
 		clear(items)
 		q.mutex.Lock()
-		q.spare = items[:0]
+		if q.spare = items[:0]; cap(items) > maxSpareCompletionCount {
+			q.spare = nil
+		}
 	}
 	q.isRunning = false
 	q.mutex.Unlock()
 }
 
 func (q *completionQueue) complete(item *completion) {
-	if item.batch == nil {
-		q.invoke(item.done, WriteResult{Shard: item.shard}, item.err)
-		return
+	if item.chargedBytes > 0 {
+		q.queuedBytes.Add(-int64(item.chargedBytes))
 	}
-	q.queuedBytes.Add(-int64(item.batch.chargedBytes))
-	for pending, outcome := range item.iterateResults {
-		if pending.waiter == nil {
-			result, err := interpretOutcome(outcome.result, pending.outcome)
-			q.invoke(pending.done, result, err)
-		}
-	}
-	q.batches.recycle(item.batch)
-}
-
-func (q *completionQueue) invoke(done func(WriteResult, error), result WriteResult, err error) {
-	if done != nil {
-		done(result, err)
-	} else if err != nil {
+	if item.done != nil {
+		item.done(item.result, item.err)
+	} else if item.err != nil {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if getFailureSeverity(err) > getFailureSeverity(q.flushError) {
-			q.flushError = fmt.Errorf("an earlier write of this client without a callback failed: %w", err)
+		if getFailureSeverity(item.err) > getFailureSeverity(q.flushError) {
+			q.flushError = fmt.Errorf("an earlier write of this client without a callback failed: %w", item.err)
 		}
 	}
 }

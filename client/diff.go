@@ -29,6 +29,8 @@ type diffSelection struct {
 	// formerDigest is set by setFormerPrefixes.
 	formerDigest        [][]byte
 	keysOnly, oldValues bool
+	// isStandbyOnly is FollowOptions.StandbyOnly.
+	isStandbyOnly bool
 	// ranges and hashRatio are as in RangeOptions, and set only by a rangeReader.
 	ranges    []KeyRange
 	hashRatio uint32
@@ -65,6 +67,8 @@ type diffReader struct {
 	plan                 rangePlan
 	// encoder is nil unless DiffOptions.Encode is set.
 	encoder *pageEncoder
+	// decodesAhead is set by a caller of takeChanges.
+	decodesAhead bool
 }
 
 // parseShardCursor decodes cursor and checks that it belongs to shard of this cluster.
@@ -158,7 +162,7 @@ func (r *diffReader) newPageRequest(call *readCall, keys KeyRange, maxBytes, max
 		AfterKey: keys.AfterKey, EndKey: keys.EndKey, RangeBounds: r.selection.getRangeBounds(keys), HashRatio: r.selection.hashRatio,
 		Prefixes: r.selection.prefixes, KeysOnly: r.selection.keysOnly, OldValues: r.selection.oldValues, MaxBytes: maxBytes / pageDivisor, MaxChanges: maxChanges,
 		AcceptsEarlierTo: r.acceptsEarlierTarget, AcceptsCompression: true, IncludesRevertedKeys: r.includesRevertedKeys,
-		SlotNameHash: r.slot.NameHash, SlotNumber: r.slot.Number}
+		SlotNameHash: r.slot.NameHash, SlotNumber: r.slot.Number, IsStandbyOnly: r.selection.isStandbyOnly}
 	if maxChanges == 0 {
 		request.SplitBytes = wire.RangeBytes / pageDivisor
 	}
@@ -263,7 +267,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 	if err := cmp.Or(cluster.refuseForeignCursors(options.From, options.To), wire.ValidateShard(options.Shard, cluster.shardCount)); err != nil {
 		return err
 	}
-	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys}
+	reader := diffReader{cluster: cluster, selection: selection, shard: options.Shard, includesRevertedKeys: options.RevertedKeys, decodesAhead: true}
 	if _, err := reader.seek(options.From); err != nil {
 		return err
 	}
@@ -301,12 +305,12 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 		page.Cursor, page.Position, page.Root = reader.getCursor(), target.Position, target.Hash
 		page.Done = result.Done && (toKind == rootUnset || target == to || toKind == rootBare && target.Hash == to.Hash)
 		page.ChangeCount, page.Encoded = int(result.ChangeCount), call.encoded
-		buffer := call.buffer
+		buffer, decoded := call.buffer, call.changes
 		if !page.Done {
 			call = startPage()
 		}
 		if options.Encode == nil {
-			page.Changes, err = reader.parseChanges(page.Changes, result)
+			page.Changes, err = reader.takeChanges(page.Changes, decoded, result)
 			if err != nil {
 				return err
 			}
@@ -315,6 +319,7 @@ func (c *Client) Diff(ctx context.Context, options DiffOptions, handler func(Pag
 			return err
 		}
 		if options.ReuseBytes {
+			clear(page.Changes)
 			recycle.RecycleBuffer(buffer)
 		} else {
 			page.Changes = nil

@@ -46,6 +46,7 @@ type exchange struct {
 	connection *grpc.ClientConn
 	cancel     context.CancelFunc
 	wake       chan struct{}
+	intake     writeIntake
 	// These are buffers of handleResponses.
 	answers          []wire.WriteAnswer
 	answeredAttempts []writeAttempt
@@ -74,7 +75,7 @@ type exchange struct {
 }
 
 func startExchange(node *node, lane lane, connection *grpc.ClientConn) *exchange {
-	ctx, cancel := context.WithCancel(node.cluster.lifetime)
+	ctx, cancel := context.WithCancel(rpc.WithNodeID(node.cluster.lifetime, node.id))
 	e := &exchange{node: node, lane: lane, connection: connection, cancel: cancel, wake: make(chan struct{}, 1), sentReads: map[uint64]*readCall{}}
 	go e.runSender(ctx)
 	return e
@@ -116,6 +117,7 @@ func (e *exchange) packReads(fields []byte, maxBytes int) []byte {
 }
 
 func (e *exchange) runSender(ctx context.Context) {
+	defer e.closeIntake()
 	stream, err := rootdiffv1.NewReplicaClient(e.connection).Exchange(ctx)
 	if err != nil {
 		e.fail(convertStreamError(e.node.address, err), false)
@@ -148,6 +150,7 @@ func (e *exchange) runSender(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		e.drainBeforeSending()
 		if !sender.IsWritable() {
 			continue
 		}
@@ -261,6 +264,9 @@ func (e *exchange) getSocket() net.Conn { return e.node.cluster.client.pool.GetS
 
 // handleTick fails a silent stream, and reports whether requests are outstanding.
 func (e *exchange) handleTick(isLate bool) bool {
+	if e.lane == writeLane {
+		e.drainIntake() // The sender may be blocked, and only a writer enforces deadlines.
+	}
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
 	e.mutex.Lock()
 	e.wakeIfSendable(getMonotonicTime())
@@ -318,6 +324,7 @@ func (e *exchange) fail(err *Error, mayApply bool) {
 			}
 		}
 	}
+	e.closeIntake()
 	for _, read := range reads {
 		read.handleFailure(err)
 	}

@@ -37,6 +37,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	if err := cmp.Or(err, selection.setFormerPrefixes(options.FormerPrefixes)); err != nil {
 		return err
 	}
+	selection.isStandbyOnly = options.StandbyOnly
 	options.ConsumerName = cmp.Or(options.ConsumerName, c.config.ConsumerName)
 	err = cmp.Or(options.validate(), options.validateGroup(), wire.ValidateConsumerName("consumer name", options.ConsumerName))
 	if err != nil {
@@ -138,7 +139,7 @@ func (f *follower) run(ctx context.Context, selection *diffSelection, cursors ma
 	defer f.cancel(nil)
 	f.shardIDs, f.shards = shards, make([]followedShard, len(shards))
 	for index, shard := range shards {
-		f.shards[index].reader = diffReader{cluster: f.cluster, selection: selection, shard: shard}
+		f.shards[index].reader = diffReader{cluster: f.cluster, selection: selection, shard: shard, decodesAhead: true}
 		if err := f.resetShard(&f.shards[index], cursors[shard]); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -90,11 +91,12 @@ func (f *follower) forgetSubscription(s *pushSubscription) {
 	}
 }
 
-// canJoin reports whether the diff that shard needs is probably short. Pushes lack the reverted keys that a fenced sink needs.
+// canJoin reports whether the diff that shard needs is probably short. Pushes lack the reverted keys that a fenced sink needs,
+// and do not wait for the standby site.
 func (f *follower) canJoin(shard *followedShard) bool {
 	reader := &shard.reader
 	return shard.isLive() && reader.fromKind == rootExact && reader.slot == shard.slot && shard.reconciler == nil && shard.readFailureCount == 0 &&
-		shard.diffBytes <= wire.MaxPushBytes/2 && !f.options.FencedSink && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
+		shard.diffBytes <= wire.MaxPushBytes/2 && !f.options.FencedSink && !f.options.StandbyOnly && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
 }
 
 func (f *follower) isSparse(shard *followedShard) bool {
@@ -107,7 +109,11 @@ func (f *follower) startPushes(shard *followedShard) {
 		return
 	}
 	pushes, reader := &f.cluster.pushes, &shard.reader
-	route, found := pushes.selectRoute(reader.shard, reader.slot, f.isSparse(shard))
+	route, found := pushes.selectRoute(reader.shard, reader.slot)
+	if f.isSparse(shard) && (!found || pushes.isOverdue(route.nodeID)) { // A page would fail or wait too.
+		f.deferJoin(shard)
+		return
+	}
 	s := f.pushSubscriptions[route]
 	if found && s == nil {
 		s = pushes.subscribe(route, reader, time.Duration(len(f.shards))*progressCost, f)
@@ -121,6 +127,29 @@ func (f *follower) startPushes(shard *followedShard) {
 	f.setPushState(shard, pushJoining)
 	pushes.sendShardRequest(s, &wire.PushShardRequest{PushAddress: wire.PushAddress{SubscriptionID: s.id, Shard: reader.shard, StartNumber: shard.startNumber},
 		From: reader.from, MinGeneration: shard.latest.Generation})
+}
+
+// joinEarly follows a diff that has caught up. If sparse followers waited for a doorbell, the first writes after their start would
+// make all their shards join at once.
+func (f *follower) joinEarly(shard *followedShard) {
+	if shard.pushState == pushOff && f.isSparse(shard) && shard.call == nil && !shard.isBackingOff && !shard.hasUnreadChanges() {
+		f.startPushes(shard)
+	}
+}
+
+// deferJoin pauses shard until the follower's next retry. The joins of all such shards then share a message.
+func (f *follower) deferJoin(shard *followedShard) {
+	if len(f.deferredShards) == 0 {
+		f.runLater(wait.AddJitter(joinRetryDelay), func() {
+			shards := f.deferredShards
+			f.deferredShards = nil
+			for _, deferred := range shards {
+				deferred.isBackingOff = false
+				f.enqueueShard(deferred)
+			}
+		})
+	}
+	shard.isBackingOff, f.deferredShards = true, append(f.deferredShards, shard)
 }
 
 // stopPushes takes shard out of its subscription, and discards its queued pushes.
@@ -139,7 +168,7 @@ func (f *follower) leaveSubscription(shard *followedShard, kind wire.PushKind) {
 		shard.joinFailureCount = 0
 	case kind == wire.PushUnavailable && f.isSparse(shard) && shard.joinFailureCount < maxJoinFailureCount:
 		if shard.joinFailureCount++; shard.joinFailureCount > 1 {
-			f.pauseShard(shard, wait.AddJitter(joinRetryDelay))
+			f.deferJoin(shard)
 		}
 	default:
 		shard.resubscribeAt, shard.joinFailureCount = getMonotonicTime()+wait.AddJitter(resubscribeDelay), 0
@@ -147,13 +176,13 @@ func (f *follower) leaveSubscription(shard *followedShard, kind wire.PushKind) {
 	f.setPushState(shard, pushOff)
 }
 
-func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool) {
+func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNodeFault bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.forgetSubscription(s)
 	for index := 0; index < len(f.shards) && s.shardCount > 0; index++ {
 		if shard := &f.shards[index]; shard.pushSubscription == s {
-			if isNodeSilent {
+			if isNodeFault {
 				f.cluster.avoidPageReplica(shard.reader.shard, s.nodeID)
 			}
 			f.leaveSubscription(shard, kind)
@@ -166,14 +195,15 @@ func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder, beh
 	f.mutex.Lock()
 	defer func() {
 		hasBatch := !f.ready.isEmpty()
+		f.receivedPush = wire.Push{}
 		f.mutex.Unlock()
 		if hasBatch {
 			wait.Notify(f.subscription.wake)
 		}
 	}()
 	for decoder.Len() > 0 && peekSubscriptionID(*decoder) == s.id {
-		var push wire.Push
-		if decoder.ReadPush(&push); decoder.Err() != nil {
+		push := &f.receivedPush
+		if decoder.ReadPush(push); decoder.Err() != nil {
 			break
 		}
 		shard := f.findShard(push.Shard)
@@ -185,13 +215,27 @@ func (f *follower) receivePushes(s *pushSubscription, decoder *wire.Decoder, beh
 			}
 			f.leaveSubscription(shard, push.Kind)
 			f.enqueueShard(shard)
-		case push.FromGeneration != shard.pushedGeneration || push.To.Generation <= push.FromGeneration:
+		case !shard.isNextPush(push):
 			return wire.ErrMalformed
+		case push.IsCompressed:
+			changes, err := wire.DecompressChanges(push.Changes, recycle.TakeBuffer)
+			if err != nil {
+				return err
+			}
+			push.Changes, push.IsCompressed = changes, false
+			f.acceptPush(shard, push, behindSince)
+			recycle.RecycleBuffer(changes)
 		default:
-			f.acceptPush(shard, &push, behindSince)
+			f.acceptPush(shard, push, behindSince)
 		}
 	}
 	return decoder.Err()
+}
+
+// isNextPush reports whether push continues the earlier ones. Only the first may say that the shard has not advanced.
+func (s *followedShard) isNextPush(push *wire.Push) bool {
+	isConfirmation := s.pushState == pushJoining && push.To == s.reader.from && len(push.Changes) == 0
+	return push.FromGeneration == s.pushedGeneration && (push.To.Generation > push.FromGeneration || isConfirmation)
 }
 
 func (f *follower) acceptPush(shard *followedShard, push *wire.Push, behindSince time.Duration) {
@@ -209,9 +253,12 @@ func (f *follower) acceptPush(shard *followedShard, push *wire.Push, behindSince
 		if shard.requiredPosition.Compare(push.To.Position) > 0 {
 			shard.requiredPosition = push.To.Position
 		}
-		shard.lagMarks = nil
+		shard.limitLagMarks(push)
 	}
-	shard.pushedGeneration = push.To.Generation
+	if shard.pushedGeneration = push.To.Generation; push.To.Generation == push.FromGeneration {
+		shard.isBehind = shard.isBehind && shard.isHandling
+		return
+	}
 	if push.Kind == wire.PushProgress && len(shard.queuedPushes) == 0 && !shard.isHandling && f.skipProgress(shard, &push.To, push.Depth, behindSince) {
 		return
 	}

@@ -13,8 +13,39 @@ import (
 // A push that arrives before the handler has taken the last is merged into that, so a slow consumer skips states. If too many
 // cannot be merged, the shard leaves its subscription and reads one net diff. The functions require follower.mutex.
 
-// maxQueuedPushCount bounds the pushes of a shard that wait for the handler.
-const maxQueuedPushCount = 3
+const (
+	// Up to maxQueuedPushCount pushes of a shard wait for a handler that needs at most maxReplayTime for them all, as after a pause of the
+	// process, and up to minQueuedPushCount for any handler.
+	minQueuedPushCount, maxQueuedPushCount = 3, 64
+	maxReplayTime                          = 20 * time.Millisecond
+	// The estimate of a handler call moves by 1/handlerTimeDivisor of the difference to each measurement.
+	handlerTimeDivisor = 16
+)
+
+// handlerTimes is the part of a follower that estimates the duration of a handler call.
+type handlerTimes struct {
+	meanHandlerTime, lastHandlerTime time.Duration
+	// lastHandlerCallAt is the start of the latest call.
+	lastHandlerCallAt time.Duration
+}
+
+// recordHandlerTime counts a long call as maxReplayTime, since the process may have been paused in it.
+func (t *handlerTimes) recordHandlerTime(duration time.Duration) {
+	t.lastHandlerTime = duration
+	t.meanHandlerTime += (min(duration, maxReplayTime) - t.meanHandlerTime) / handlerTimeDivisor
+}
+
+// canReplay reports whether the handler is fast enough to take pushCount separate pushes of a shard instead of one net diff.
+func (f *follower) canReplay(pushCount int) bool {
+	if pushCount <= minQueuedPushCount {
+		return true
+	}
+	handlerTime := max(f.meanHandlerTime, f.lastHandlerTime/handlerTimeDivisor)
+	if f.handlerCount > 0 {
+		handlerTime = max(handlerTime, (getMonotonicTime()-f.lastHandlerCallAt)/handlerTimeDivisor)
+	}
+	return pushCount <= maxQueuedPushCount && time.Duration(pushCount)*handlerTime <= maxReplayTime
+}
 
 // queuedPush owns its bytes.
 type queuedPush struct {
@@ -74,7 +105,7 @@ func (f *follower) queuePush(shard *followedShard, push *wire.Push, behindSince 
 	if count > 0 && f.mergePush(shard, push) {
 		return true
 	}
-	if count == maxQueuedPushCount {
+	if !f.canReplay(count + 1) {
 		return false
 	}
 	queued := f.newQueuedPush(len(push.Changes), len(push.Fingerprints), 0)
@@ -117,6 +148,11 @@ func (f *follower) mergePush(shard *followedShard, push *wire.Push) bool {
 }
 
 func (f *follower) discardQueuedPushes(shard *followedShard) {
+	if !shard.isHandling {
+		shard.discardedSince = 0 // shard.behindSince covers it until the next diff is stored.
+	} else if shard.discardedSince == 0 && len(shard.queuedPushes) > 0 {
+		shard.discardedSince = shard.queuedPushes[0].behindSince
+	}
 	for _, queued := range shard.queuedPushes {
 		f.releasePushBytes(queued.chargedBytes)
 		f.recyclePush(queued)
@@ -127,6 +163,11 @@ func (f *follower) discardQueuedPushes(shard *followedShard) {
 // deliverPushes delivers the queued pushes in a row. They are one diff that could not be merged, whose rest must not wait for every other shard.
 func (f *follower) deliverPushes(w *worker, shard *followedShard) {
 	for range len(shard.queuedPushes) {
+		if !f.canReplay(len(shard.queuedPushes)) { // The handler has become slow since they arrived.
+			f.stopPushes(shard)
+			f.enqueueShard(shard)
+			return
+		}
 		if f.deliverPush(w, shard); len(shard.queuedPushes) == 0 || f.isReloadDue || f.ctx.Err() != nil {
 			return
 		}

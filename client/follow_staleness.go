@@ -34,6 +34,8 @@ type shardStaleness struct {
 	requiredPosition, storedPosition wire.Position
 	// lagMarks covers the doorbells after storedPosition, oldest first.
 	lagMarks []lagMark
+	// discardedSince is behindSince of the first push that was discarded during the running handler call, or 0.
+	discardedSince time.Duration
 }
 
 // recordUnreadDoorbell records that s.latest left its relay at builtAt.
@@ -47,17 +49,33 @@ func (s *followedShard) recordUnreadDoorbell(builtAt time.Duration) {
 	}
 }
 
+// limitLagMarks makes the marks end with the first push of a join, which has the changes of their doorbells and may be much later.
+func (s *followedShard) limitLagMarks(push *wire.Push) {
+	for index := range s.lagMarks {
+		s.lagMarks[index].generation = min(s.lagMarks[index].generation, push.To.Generation)
+	}
+	s.deleteLagMarks(push.FromGeneration)
+}
+
+func (s *followedShard) deleteLagMarks(lastGeneration uint64) {
+	s.lagMarks = slices.DeleteFunc(s.lagMarks, func(mark lagMark) bool { return mark.generation <= lastGeneration })
+}
+
 // recordStoredDiff follows the handler, begun at startedAt, that completed the diff to target. The copy is behind
 // from the first doorbell after target, however long the diff then waited for the handler.
 func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Duration) {
 	s.storedPosition, s.hasBeenCurrent = target, s.hasBeenCurrent || !s.isResumed
 	s.isBehind, s.behindSince = s.hasUnreadChanges(), startedAt
-	s.lagMarks = slices.DeleteFunc(s.lagMarks, func(mark lagMark) bool { return mark.generation <= target.Generation })
+	s.deleteLagMarks(target.Generation)
 	if len(s.lagMarks) > 0 {
 		s.markBehind(s.lagMarks[0].since)
 	}
 	if len(s.queuedPushes) > 0 {
 		s.markBehind(s.queuedPushes[0].behindSince)
+	}
+	if s.discardedSince != 0 {
+		s.markBehind(s.discardedSince)
+		s.discardedSince = 0
 	}
 }
 

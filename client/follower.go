@@ -52,7 +52,11 @@ type follower struct {
 	callCount, handlerCount int
 	window                  readWindow
 	pushSubscriptions       map[pushRoute]*pushSubscription
+	// receivedPush saves receivePushes an allocation.
+	receivedPush   wire.Push
+	deferredShards []*followedShard
 	cursorRefresh
+	handlerTimes
 	// awaitedRoots is nil unless a run of checkAwaitedRoots is scheduled.
 	awaitedRoots []awaitedRoot
 	// A reload is scheduled after a handler error or a refused cursor, and runs while no handler does.
@@ -83,6 +87,8 @@ type followedShard struct {
 	// cursor of an idle shard, and needs no relay. isResumed is true during a diff to a stored or a shared
 	// target, which another to the current root must follow.
 	needsCurrentRoot, isResumed bool
+	// isTargetRefused is true from the refusal of a diff to a doorbell's root until the next page, which asks for the current root.
+	isTargetRefused bool
 
 	call          *readCall
 	reservedBytes int
@@ -146,6 +152,11 @@ func (s *followedShard) markBehind(since time.Duration) {
 	if !s.isBehind || since < s.behindSince {
 		s.isBehind, s.behindSince = true, since
 	}
+}
+
+// hasDoorbellTarget reports whether the last request was the first of a diff to a doorbell's root.
+func (s *followedShard) hasDoorbellTarget() bool {
+	return s.reconciler == nil && !s.needsCurrentRoot && s.reader.toKind == rootExact && !s.reader.isMidDiff()
 }
 
 func (s *followedShard) hasUnreadChanges() bool {
@@ -238,9 +249,9 @@ func (f *follower) requestPages() {
 		reader.includesRevertedKeys = f.options.StoreCursors && (shard.needsCurrentRoot || f.options.FencedSink)
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
-		} else if !reader.isMidDiff() {
+		} else if !reader.isMidDiff() && !f.awaitsStandby(shard) {
 			reader.toKind, shard.callDepth = rootUnset, 0
-			if !shard.needsCurrentRoot {
+			if !shard.needsCurrentRoot && !shard.isTargetRefused {
 				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, shard.depths.GetMinimumAfter(reader.from.Generation)
 			} else if f.startsStoredSnapshot(shard) {
 				reader.toKind, reader.to, shard.isResumed = rootExact, shard.snapshotRoot, true
@@ -258,6 +269,11 @@ func (f *follower) requestPages() {
 		f.reserveBytes(shard, reader.pageBytes)
 		reader.startPage(call, uint32(reader.pageBytes), 0)
 	}
+}
+
+// awaitsStandby reports whether shard repeats its last request. A standby site that lags might never reach the latest root.
+func (f *follower) awaitsStandby(shard *followedShard) bool {
+	return f.options.StandbyOnly && shard.readFailureCount > 0 && shard.reader.toKind == rootExact && !shard.needsCurrentRoot
 }
 
 // handleCallDone runs on a stream's goroutine.
@@ -283,6 +299,8 @@ type worker struct {
 	contexts causeContexts
 	batch    *Batch
 	changes  []Change
+	// decoded is readCall.changes of the page that is being handled.
+	decoded *[]Change
 	// pushed has the changes of a push.
 	pushed            rootdiffv1.PageReadResult
 	unconfirmedShards []uint32
@@ -391,7 +409,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 		f.handleReadError(shard, apierror.Convert(err))
 		return
 	}
-	reader.acceptsEarlierTarget, shard.isResumed = false, shard.isResumed || page.IsToEarlier
+	reader.acceptsEarlierTarget, shard.isResumed, shard.isTargetRefused = false, shard.isResumed || page.IsToEarlier, false
 	depth := max(shard.callDepth, uint8(min(page.Depth, wire.MaxDepth)))
 	// A fenced sink gets no pushes. Its pages have the keys that changed back, so an empty one is progress.
 	isProgress := f.options.FencedSink && isFirstPage && page.Done && page.ChangeCount == 0 && !shard.needsCurrentRoot && len(reader.selection.prefixes) > 0
@@ -418,6 +436,7 @@ func (f *follower) deliverPage(w *worker, shard *followedShard) {
 	if shard.cursor == "" && shard.openingGeneration == 0 {
 		shard.openingGeneration = target.Generation
 	}
+	w.decoded = call.changes
 	f.handleBatch(w, shard, page, startedAt)
 	if f.options.ReuseBytes {
 		recycle.RecycleBuffer(call.buffer)
@@ -438,7 +457,7 @@ func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, d
 func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1.PageReadResult, startedAt time.Duration) {
 	cursor, target, isDone := w.batch.Cursor, w.batch.Position, w.batch.Done
 	shard.isHandling, shard.hasWithheldBatch = true, false
-	f.handlerCount++
+	f.handlerCount, f.lastHandlerCallAt = f.handlerCount+1, startedAt
 	f.enqueueShard(shard)
 	f.requestPages()
 
@@ -446,6 +465,7 @@ func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1
 	f.runUnlocked(func() { err = f.callHandler(w, &shard.reader, page) })
 
 	f.finishHandlerCall(shard)
+	f.recordHandlerTime(getMonotonicTime() - startedAt)
 	if err != nil {
 		f.dropCall(shard)
 		f.stopPushes(shard)
@@ -459,6 +479,7 @@ func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1
 		shard.recordStoredDiff(target, startedAt)
 		shard.hasKnownAge = true
 		f.scheduleRootCheck(shard)
+		f.joinEarly(shard)
 	}
 	f.enqueueShard(shard)
 }
@@ -473,7 +494,8 @@ func (f *follower) callHandler(w *worker, reader *diffReader, page *rootdiffv1.P
 			w.batch, w.changes = nil, nil
 		}
 	}()
-	w.changes, err = reader.parseChanges(w.changes, page)
+	w.changes, err = reader.takeChanges(w.changes, w.decoded, page)
+	w.decoded = nil
 	if err != nil {
 		return err
 	}
@@ -490,6 +512,10 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 	switch {
 	case f.cluster.getError() != nil:
 		f.cancel(f.cluster.getError())
+	case err.Code == apierror.Resnapshot && shard.hasDoorbellTarget():
+		// A recovery may have lost that target, and kept the cursor.
+		shard.reader.toKind, shard.isTargetRefused = rootUnset, true
+		f.retryRead(shard)
 	case err.Code == apierror.Resnapshot && (f.dropSnapshotRoot(shard) || f.options.AllowResnapshot):
 		// The stored cursor stays the PreviousCursor of the snapshot's first batch.
 		_, _ = shard.reader.seek("")

@@ -42,6 +42,8 @@ type Confirmation struct {
 	Member string
 	// IsLeaving declares that Member applies no further batch, so its shards pass on although some are unconfirmed.
 	IsLeaving bool
+	// RunID is the GroupRunID that is leaving, so that a delayed call ends no later run. StoreCursors without FencedSink requires it.
+	RunID string
 }
 
 // BlockedGroupError says that shards of a group with StoreCursors wait for a member that may still apply a batch. OnError
@@ -58,7 +60,7 @@ func (e *BlockedGroupError) Error() string {
 // ConfirmCursors is needed only by a Follow with DeferConfirmation. It fails with ErrNotFound if the group has never had a member.
 func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) error {
 	request := &rootdiffv1.ConfirmCursorsRequest{Group: confirmation.Group, Prefixes: confirmation.Prefixes, Member: confirmation.Member,
-		IsLeaving: confirmation.IsLeaving}
+		IsLeaving: confirmation.IsLeaving, RunId: confirmation.RunID}
 	for _, cursor := range confirmation.Cursors {
 		if !utf8.ValidString(string(cursor)) {
 			return apierror.New(apierror.InvalidArgument, "cursor %.40q is damaged: expected UTF-8", cursor)
@@ -66,7 +68,7 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 		request.Cursors = append(request.Cursors, string(cursor))
 	}
 	err := cmp.Or(wire.ValidateConsumerName("group name", request.Group), wire.ValidateConsumerName("group member", request.Member),
-		wire.CheckSize("size in bytes of the confirmation", proto.Size(request), rpc.MaxMessageBytes))
+		wire.ValidateConsumerName("run ID", request.RunId), wire.CheckSize("size in bytes of the confirmation", proto.Size(request), rpc.MaxMessageBytes))
 	if err != nil {
 		return err
 	}

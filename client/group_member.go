@@ -180,9 +180,9 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 	defer m.mutex.Unlock()
 	options := m.options
 	heartbeat := &rootdiffv1.GroupHeartbeat{
-		Group: options.Group, Prefixes: m.prefixes, Member: m.id, NeedsKeepAlive: options.NeedsKeepAlive,
+		Group: options.Group, Prefixes: m.prefixes, Member: m.id, RunId: options.GroupRunID, NeedsKeepAlive: options.NeedsKeepAlive,
 		Shards:        mergeShards(m.assignedShards, m.followedShards),
-		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, DefersConfirmation: options.DeferConfirmation,
+		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, IsStandbyOnly: options.StandbyOnly, DefersConfirmation: options.DeferConfirmation,
 		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
 	}
 	heartbeat.IsStalled = m.isStalled()
@@ -416,5 +416,6 @@ func (o *FollowOptions) validateGroup() error {
 	case o.StoreCursors && o.LoadCursors != nil:
 		return apierror.New(apierror.InvalidArgument, "both StoreCursors and LoadCursors are set: expected at most one")
 	}
-	return cmp.Or(wire.ValidateConsumerName("group name", o.Group), wire.ValidateConsumerName("group member", o.GroupMember))
+	return cmp.Or(wire.ValidateConsumerName("group name", o.Group), wire.ValidateConsumerName("group member", o.GroupMember),
+		wire.ValidateConsumerName("run ID", o.GroupRunID))
 }

@@ -106,9 +106,12 @@ func (m *groupMember) verifyRoots(ctx context.Context, roots map[uint32]delivere
 	return nil
 }
 
-// wasRecovered reports whether "cluster recover" has restarted shard since root.
+// wasRecovered reports whether "cluster recover" has restarted shard since root, so that the shard refuses this member's stored cursors.
 func (m *groupMember) wasRecovered(ctx context.Context, shard uint32, root deliveredRoot) bool {
 	topology, _ := m.cluster.client.GetTopology(ctx) // Without it, the loss counts as a rollback.
+	if m.options.StandbyOnly {
+		return topology.GetStandbyLossGenerations()[shard] > root.Generation
+	}
 	return topology.GetRecoveryGenerations()[shard] > root.Generation
 }
 

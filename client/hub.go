@@ -164,12 +164,8 @@ func (h *doorbellHub) applyFrame(feed *relayFeed, source *relaySource, stream *r
 	}
 	builtAt := source.clock.builtAt.Sub(processStart)
 	h.recordDoorbells(source, &stream.frame)
-	clear(source.stale)
-	for _, shard := range stream.frame.staleShards {
-		if shard < h.cluster.shardCount {
-			source.stale.addShard(shard)
-		}
-	}
+	source.stale.assignShards(stream.frame.staleShards, h.cluster.shardCount)
+	source.reached.assignShards(stream.frame.reachedShards, h.cluster.shardCount)
 	feed.planner.recordFrame(source)
 	h.forgetLostRoots(source, builtAt)
 	isStalenessChanged := h.updateConfirmedShards()

@@ -63,3 +63,16 @@ func TestFramesUpdateTheRelaysOfTheRoutingTable(t *testing.T) {
 	watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "second"))
 	require.Equal(t, expected, client.cluster.Load().routing.Load().relayIDs)
 }
+
+func TestPagesAndPushesShareAReplicaIfNodesOutnumberShards(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ nodeCount, shardCount, expectedPushIndex int }{{1000, 512, 1}, {17, 1, 1}, {16, 1, 0}, {512, 512, 0}, {24, 512, 0}} {
+		topology := &rootdiffv1.Topology{Shards: slices.Repeat([]*rootdiffv1.ShardPlacement{{NodeIds: []uint32{1, 2, 3}}}, test.shardCount)}
+		for index := range test.nodeCount {
+			topology.Nodes = append(topology.Nodes, &rootdiffv1.Node{Id: uint32(index + 1)})
+		}
+		routing := newRoutingTable(topology, "")
+		require.Equal(t, 1, routing.getPageReplicaIndex(0), "%+v", test)
+		require.Equal(t, test.expectedPushIndex, routing.getPushReplicaIndex(0), "%+v", test)
+	}
+}

@@ -48,7 +48,8 @@ type node struct {
 	// uploadAdvancedAt is the monotonic time at which an unfinished upload of writes last made progress.
 	uploadAdvancedAt atomic.Int64
 	// pageCount is the number of unanswered page requests.
-	pageCount atomic.Int32
+	pageCount   atomic.Int32
+	pageLatency pageLatency
 
 	// mutex guards the fields below.
 	mutex     sync.Mutex
@@ -62,20 +63,20 @@ type node struct {
 	movedError *Error
 }
 
-// dropMovedNodes forgets the nodes that the routing table gives another address, and fails their
+// dropMovedNodes forgets the nodes that the routing table gives another address or omits, such as lost ones that still run, and fails their
 // streams. The next request creates each anew. The caller holds no lock.
 func (c *cluster) dropMovedNodes() {
 	var movedNodes []*node
 	c.mutex.Lock()
 	for id, node := range c.nodes {
-		if address, isKnown := c.routing.Load().findAddress(id); isKnown && address != node.address {
+		if address, isKnown := c.routing.Load().findAddress(id); !isKnown || address != node.address {
 			delete(c.nodes, id)
 			movedNodes = append(movedNodes, node)
 		}
 	}
 	c.mutex.Unlock()
 	for _, node := range movedNodes {
-		err := apierror.New(apierror.Unavailable, "node %d has moved from address %s", node.id, node.address)
+		err := apierror.New(apierror.Unavailable, "node %d no longer serves at address %s", node.id, node.address)
 		node.mutex.Lock()
 		node.movedError = err
 		node.mutex.Unlock()
@@ -91,6 +92,24 @@ func (n *node) isDown() bool {
 	return n.downError != nil
 }
 
+// probeIfDown is isDown for a caller that needs n to come up, and has no request for it.
+func (n *node) probeIfDown() (isDown bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.downError != nil {
+		n.startProbe()
+	}
+	return n.downError != nil
+}
+
+// startProbe does nothing unless a probe is due. It requires the mutex.
+func (n *node) startProbe() {
+	if !n.isProbing && getMonotonicTime() >= n.nextProbe {
+		n.isProbing = true
+		go n.runProbe()
+	}
+}
+
 // getExchange returns the stream of lane, which may still be connecting, or the reason that n is down.
 func (n *node) getExchange(lane lane) (*exchange, *Error) {
 	n.mutex.Lock()
@@ -99,10 +118,7 @@ func (n *node) getExchange(lane lane) (*exchange, *Error) {
 		return nil, n.movedError
 	}
 	if n.downError != nil {
-		if !n.isProbing && getMonotonicTime() >= n.nextProbe {
-			n.isProbing = true
-			go n.runProbe()
-		}
+		n.startProbe()
 		return nil, n.downError
 	}
 	if n.exchanges[lane] == nil {

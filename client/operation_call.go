@@ -183,7 +183,7 @@ func (c *cluster) attemptOperationCall(parent context.Context, nodeID uint32, ti
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
-	ctx, cancel := context.WithTimeout(rpc.WithClusterID(parent, c.id[:]), *timeout)
+	ctx, cancel := context.WithTimeout(rpc.WithNodeID(rpc.WithClusterID(parent, c.id[:]), nodeID), *timeout)
 	defer cancel()
 	var receiver peer.Peer
 	response, err := method(rootdiffv1.NewOperationsClient(connection), ctx, request, grpc.Peer(&receiver))
@@ -198,6 +198,6 @@ func (c *cluster) attemptOperationCall(parent context.Context, nodeID uint32, ti
 	}
 	failure := *apierror.Convert(err)
 	// gRPC names no receiver for a call that it never sent.
-	failure.MayApply = receiver.Addr != nil && !isCredentialError(failure.Code)
+	failure.MayApply = receiver.Addr != nil && !failure.IsMisdirected && !isCredentialError(failure.Code)
 	return nil, &failure
 }

@@ -4,12 +4,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -34,13 +36,13 @@ func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
 	}
 	defer releaseSlot()
 	if page.IsCompressed {
-		changes, err := wire.DecompressChanges(page.Changes, recycle.TakeBuffer)
+		changes, err := decompressChanges(page)
 		if err != nil {
 			r.finish(nil, newMalformedPageError(r.shard, err))
 			return
 		}
 		page = r.releaseChanges(page)
-		page.Changes, page.IsCompressed, r.buffer = changes, false, changes
+		page.Changes, page.IsCompressed, page.IsBundle, r.buffer = changes, false, false, changes
 	}
 	if r.encoder != nil {
 		releaseSlot() // The encoder is the caller's code, and may block.
@@ -51,8 +53,25 @@ func (r *readCall) finishPage(page *rootdiffv1.PageReadResult) {
 			return
 		}
 		page = r.releaseChanges(page)
+	} else if r.decodesAhead && int(page.ChangeCount)*decodedChangeBytes <= len(page.Changes) {
+		// The page is still in this processor's cache, and the handler's goroutine limits a long diff.
+		changes := changesPool.Get().(*[]Change)
+		var isValid bool
+		if *changes, isValid = decodeChanges(*changes, page); isValid {
+			r.changes = changes
+		}
 	}
 	r.finish(page, nil)
+}
+
+// decompressChanges returns the packed changes of page in a buffer for recycle.RecycleBuffer.
+func decompressChanges(page *rootdiffv1.PageReadResult) ([]byte, error) {
+	contents, err := wire.DecompressChanges(page.Changes, recycle.TakeBuffer)
+	if err != nil || !page.IsBundle {
+		return contents, err
+	}
+	defer recycle.RecycleBuffer(contents)
+	return symbolcode.DecodeBundle(contents, wire.MaxDecompressedBytes, recycle.TakeBuffer)
 }
 
 // releaseChanges recycles r.buffer, and returns a copy of page without its changes.
@@ -95,6 +114,19 @@ func (e *pageEncoder) close() {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.encode = nil
+}
+
+// decodedChangeBytes is the size of a Change. A prefetch has reserved memory for twice the usual size of its page.
+const decodedChangeBytes = int(unsafe.Sizeof(Change{}))
+
+// takeChanges is parseChanges for a page whose call may have decoded it. It takes ownership of spare and decoded.
+func (r *diffReader) takeChanges(spare []Change, decoded *[]Change, page *rootdiffv1.PageReadResult) (changes []Change, _ error) {
+	if decoded == nil {
+		return r.parseChanges(spare, page)
+	}
+	changes, *decoded = *decoded, spare
+	changesPool.Put(decoded)
+	return changes, nil
 }
 
 // parseChanges is decodeChanges for a page that has waited.

@@ -58,21 +58,22 @@ func TestPushThatWasBufferedDuringAPauseEndsItsSubscription(t *testing.T) {
 				var received pushCounter
 				subscription, openedAt := hub.subscribe(pushRoute{nodeID: 1}, &diffReader{selection: new(diffSelection)}, 0, &received), time.Now()
 				encodeMessage := func(confirmationAge time.Duration, pushes ...byte) []byte {
-					heartbeat := wire.PushHeartbeat{Clock: time.Since(openedAt) + 1, ConfirmationAge: confirmationAge, Interval: wire.MinPushHeartbeatInterval}
+					heartbeat := wire.PushHeartbeat{Clock: time.Since(openedAt) + 1, ConfirmationAge: confirmationAge, PushAge: confirmationAge,
+						Interval: wire.MinPushHeartbeatInterval}
 					encoded, err := (&rootdiffv1.Pushes{Pushes: append(wire.AppendPushHeartbeat(nil, heartbeat), pushes...)}).MarshalVT()
 					require.NoError(t, err)
 					return encoded
 				}
 				for range scenario.heartbeatCount {
 					time.Sleep(monitorInterval)
-					hub.handleTick(false)
+					hub.handleTick(0)
 					require.NoError(t, hub.deliverMessage(stream, encodeMessage(0)))
 				}
 				push := wire.Push{PushAddress: wire.PushAddress{SubscriptionID: subscription.id}, To: wire.Root{Position: Position{Epoch: 1, Generation: 1}}}
 				encoded := encodeMessage(scenario.confirmationAge, wire.AppendPushHeader(nil, &push, 0)...)
 				time.Sleep(scenario.pause)
 				if scenario.hasTick {
-					hub.handleTick(scenario.pause > 0)
+					hub.handleTick(scenario.pause)
 				}
 				err := hub.deliverMessage(stream, encoded)
 				require.Equal(t, scenario.expectsEnd, received.pushCount == 0)

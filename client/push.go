@@ -25,15 +25,12 @@ const (
 	// fallback replica ends after that time in any case. A stream ends maxStreamIdleTime after its last subscription.
 	maxSubscriptionIdleTime = idlePrimaryStreamTicks * monitorInterval
 	maxStreamIdleTime       = idleStreamTicks * monitorInterval
-	// A push may be as old as the retention period divided by pushAgeDivisor, which is within the margin and the lifetime of a slot.
-	pushAgeDivisor = 200
-	maxPushAge     = 5 * time.Second
 	// maxPushRequestCount and maxPushRequestBytes keep a message below a node's limits.
 	maxPushRequestCount = 256
 	maxPushRequestBytes = messageBytes
 )
 
-var errLatePushes = apierror.New(apierror.Unavailable, "pushes arrived too long after their confirmation")
+var errLatePushes = apierror.New(apierror.SlowSubscriber, "pushes arrived too long after their confirmation")
 
 // pushHub shares one PushChanges stream per node among the followers of a Client.
 //
@@ -46,8 +43,10 @@ type pushHub struct {
 	// the streams too.
 	mutex   sync.Mutex
 	streams map[uint32]*pushStream
-	// failedAt holds when each node's last stream failed.
-	failedAt map[uint32]time.Duration
+	// failedAt holds when each node's last stream failed, and probedAt when its unanswered probe was sent.
+	failedAt, probedAt map[uint32]time.Duration
+	// stalledAt is the last tick that was late, or at which no stream was on time. resumedAt is the last one that ended a pause of this process.
+	stalledAt, resumedAt time.Time
 	// checkAt is the first tick at which a stream can be late, or 0 without streams. The others touch no stream.
 	checkAt atomic.Int64
 	// retention is that of the last heartbeat, or 0. The topology is not refreshed when it changes.
@@ -67,7 +66,9 @@ type pushStream struct {
 	// unsentBytes is the size of the last of unsent.
 	unsentBytes int
 
-	clock relayClock
+	// decoder saves deliverMessage an allocation.
+	decoder wire.Decoder
+	clock   relayClock
 	// The last message was built at builtAt and arrived at receivedAt, and the next is due after heartbeatInterval. With it, the
 	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets all three times.
 	builtAt, receivedAt, confirmedAt time.Time
@@ -84,7 +85,7 @@ type pushReceiver interface {
 	// refreshCursors follows a reduction of the retention period.
 	refreshCursors()
 	// endSubscription follows the removal of s from its stream. kind is as if the node had ended each shard.
-	endSubscription(s *pushSubscription, kind wire.PushKind, isNodeSilent bool)
+	endSubscription(s *pushSubscription, kind wire.PushKind, isNodeFault bool)
 }
 
 // pushSubscription is the shards that one follower gets from one node.
@@ -109,25 +110,30 @@ type pushRoute struct {
 	slot       SlotID
 }
 
-// selectRoute returns the replica that would serve a page of shard, without those whose stream has recently failed. If it
-// acceptsFailed and all have, it returns the one that failed first.
-func (h *pushHub) selectRoute(shard uint32, slot SlotID, acceptsFailed bool) (route pushRoute, found bool) {
+// selectRoute returns the first replica of shard that is up, and whose stream has not failed recently. If all have, it returns the
+// one that failed first.
+func (h *pushHub) selectRoute(shard uint32, slot SlotID) (route pushRoute, found bool) {
 	c := h.cluster
-	replicas, fallbackID := c.routing.Load().getReplicas(shard), c.getFallbackReplica(fallbackKey{shard, pageLane})
-	startIndex, longestTime := 1, time.Duration(0)
+	routing, fallbackID := c.routing.Load(), c.getFallbackReplica(fallbackKey{shard, pageLane})
+	replicas, primaryIndex := routing.getReplicas(shard), routing.getPushReplicaIndex(shard)
+	startIndex, longestTime := primaryIndex, time.Duration(0)
 	if fallbackID != 0 {
 		startIndex = c.getIndexAfter(shard, fallbackID) + len(replicas) - 1
 	}
 	for offset := 0; offset < len(replicas) && longestTime < fallbackLifetime; offset++ {
 		nodeID := replicas[(startIndex+offset)%len(replicas)]
-		if node := c.getNode(nodeID); node == nil || node.isDown() {
+		if node := c.getNode(nodeID); node == nil || node.probeIfDown() {
 			continue
 		}
-		if elapsed := h.getTimeSinceFailure(nodeID); elapsed > longestTime {
-			route, longestTime = pushRoute{nodeID, nodeID != replicas[1%len(replicas)], slot}, elapsed
+		elapsed := h.getTimeSinceFailure(nodeID)
+		if nodeID == fallbackID { // The shard has tried the others since.
+			elapsed = fallbackLifetime
+		}
+		if elapsed > longestTime {
+			route, longestTime = pushRoute{nodeID, nodeID != replicas[primaryIndex], slot}, elapsed
 		}
 	}
-	return route, longestTime >= fallbackLifetime || longestTime > 0 && acceptsFailed
+	return route, longestTime > 0
 }
 
 func (h *pushHub) getTimeSinceFailure(nodeID uint32) time.Duration {
@@ -137,6 +143,17 @@ func (h *pushHub) getTimeSinceFailure(nodeID uint32) time.Duration {
 		return getMonotonicTime() - failedAt + 1
 	}
 	return fallbackLifetime
+}
+
+// isOverdue reports whether a node owes a heartbeat or the answer to a recent probe. Its stream is then likely to end before a join succeeds.
+func (h *pushHub) isOverdue(nodeID uint32) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if probedAt, isProbed := h.probedAt[nodeID]; isProbed && getMonotonicTime()-probedAt < probeTimeout {
+		return true
+	}
+	stream := h.streams[nodeID]
+	return stream != nil && len(stream.subscriptions) > 0 && time.Since(stream.receivedAt) > stream.heartbeatInterval+maxHeartbeatDelay
 }
 
 // subscribe returns a subscription without shards, or nil if the node has no address. reader is that of its first shard.
@@ -237,9 +254,9 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 		return nil
 	}
 	if h.streams == nil {
-		h.streams, h.failedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}
+		h.streams, h.failedAt, h.probedAt = map[uint32]*pushStream{}, map[uint32]time.Duration{}, map[uint32]time.Duration{}
 	}
-	ctx, cancel := context.WithCancel(h.cluster.lifetime)
+	ctx, cancel := context.WithCancel(rpc.WithNodeID(h.cluster.lifetime, nodeID))
 	stream := &pushStream{nodeID: nodeID, address: address, cancel: cancel, subscriptions: map[uint64]*pushSubscription{}, heartbeatInterval: wire.MinPushHeartbeatInterval,
 		retention: h.getRetention()}
 	h.streams[nodeID] = stream
@@ -247,14 +264,16 @@ func (h *pushHub) getStream(nodeID uint32) *pushStream {
 	return stream
 }
 
-// removeStream returns the subscriptions of a stream that has failed or is late.
-func (h *pushHub) removeStream(stream *pushStream) map[uint64]*pushSubscription {
+// removeStream returns the subscriptions of a stream that has failed or is late. Unless isNodeFault, they may join the same node again.
+func (h *pushHub) removeStream(stream *pushStream, isNodeFault bool) map[uint64]*pushSubscription {
 	stream.cancel()
 	ended := stream.subscriptions
 	stream.subscriptions = nil
 	if h.streams[stream.nodeID] == stream {
 		delete(h.streams, stream.nodeID)
-		h.failedAt[stream.nodeID] = getMonotonicTime()
+		if isNodeFault {
+			h.failedAt[stream.nodeID] = getMonotonicTime()
+		}
 	}
 	return ended
 }
@@ -269,15 +288,15 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 		h.mutex.Unlock()
 		err = rpc.ReceiveEach(call, func(message []byte) error { return h.deliverMessage(stream, message) })
 	}
+	code, kind := apierror.Convert(err).Code, wire.PushRefused
 	h.mutex.Lock()
-	ended := h.removeStream(stream)
+	ended := h.removeStream(stream, code == apierror.Unavailable)
 	h.mutex.Unlock()
-	kind := wire.PushRefused
-	if code := apierror.Convert(err).Code; code == apierror.Unavailable || code == apierror.SlowSubscriber {
+	if code == apierror.Unavailable || code == apierror.SlowSubscriber {
 		kind = wire.PushUnavailable
 	}
 	for _, s := range ended {
-		s.receiver.endSubscription(s, kind, false)
+		s.receiver.endSubscription(s, kind, code == apierror.Unavailable)
 	}
 }
 
@@ -289,8 +308,7 @@ func (h *pushHub) getRetention() time.Duration {
 // isTooOld reports whether a root that was current at confirmedAt may have less than the retention period left, or no hold, as after a
 // pause of the process. A stream that is merely late lists its shards as stale, and is kept: ending it would add to an overload.
 func (h *pushHub) isTooOld(confirmedAt, now time.Time) bool {
-	limit := min(max(h.getRetention()/pushAgeDivisor, staleLag), maxPushAge)
-	return getConfirmationAge(confirmedAt, now) > limit
+	return getConfirmationAge(confirmedAt, now) > wire.GetMaxPushAge(h.getRetention())
 }
 
 func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
@@ -298,13 +316,15 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
-	decoder := wire.NewDecoder(message.Pushes)
+	decoder := &stream.decoder
+	*decoder = wire.NewDecoder(message.Pushes)
+	defer func() { *decoder = wire.Decoder{} }()
 	heartbeat, now := decoder.ReadPushHeartbeat(), time.Now()
 	stream.clock.recordFrame(heartbeat.Clock, now)
 	confirmedAt := stream.clock.builtAt.Add(-heartbeat.ConfirmationAge)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(stream.subscriptions) > 0 && (h.isTooOld(stream.builtAt, now) || h.isTooOld(confirmedAt, now)) {
+	if len(stream.subscriptions) > 0 && (h.isTooOld(stream.builtAt, now) || h.isTooOld(stream.clock.builtAt.Add(-heartbeat.PushAge), now)) {
 		return errLatePushes
 	}
 	behindSince := stream.clock.builtAt
@@ -315,7 +335,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 		h.adoptRetention(stream, heartbeat.Retention)
 	}
 	for decoder.Len() > 0 {
-		s := stream.subscriptions[peekSubscriptionID(decoder)]
+		s := stream.subscriptions[peekSubscriptionID(*decoder)]
 		if s == nil {
 			decoder.ReadPush(new(wire.Push))
 			continue
@@ -324,7 +344,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 			s.expiresAt = now.Add(maxSubscriptionIdleTime)
 		}
 		h.mutex.Unlock()
-		err := s.receiver.receivePushes(s, &decoder, behindSince.Sub(processStart))
+		err := s.receiver.receivePushes(s, decoder, behindSince.Sub(processStart))
 		h.mutex.Lock()
 		if err != nil {
 			return err
@@ -366,25 +386,45 @@ func (h *pushHub) updateConfirmations(subscriptions map[pushRoute]*pushSubscript
 	}
 }
 
-// isSilent reports whether a message is overdue because of the node or the network. If this process is the cause, another node
-// would do no better.
-func (h *pushHub) isSilent(stream *pushStream, now time.Time, isTickLate bool) bool {
-	delay := now.Sub(stream.receivedAt) - stream.heartbeatInterval
-	if delay <= maxHeartbeatDelay || isTickLate && !isConfirmationExpired(stream.receivedAt, now) {
+// isSilent reports whether a message is overdue because of the node or the network. If this process is the cause, or all nodes have
+// stalled, another node would do no better. A pause of this process does not count, and the other excuses end with the stream's confirmation.
+func (h *pushHub) isSilent(stream *pushStream, now time.Time) bool {
+	delay := min(now.Sub(stream.receivedAt)-stream.heartbeatInterval, now.Sub(h.resumedAt))
+	if delay <= maxHeartbeatDelay || now.Sub(h.stalledAt) <= maxHeartbeatDelay && !isConfirmationExpired(stream.receivedAt, now) {
 		return false
 	}
 	socket := h.cluster.client.pool.GetSocket(stream.address)
 	return !rpc.HasUnreadBytes(socket) && delay > rpc.GetMinTimeout(socket)
 }
 
+// areAllStreamsOverdue is false unless several have subscriptions.
+func (h *pushHub) areAllStreamsOverdue(now time.Time) bool {
+	overdueCount := 0
+	for _, stream := range h.streams {
+		if len(stream.subscriptions) == 0 {
+			continue
+		}
+		if now.Sub(stream.receivedAt) <= stream.heartbeatInterval {
+			return false
+		}
+		overdueCount++
+	}
+	return overdueCount > 1
+}
+
 // handleTick ends the streams and subscriptions that are late or unused, and reports whether there are streams.
-func (h *pushHub) handleTick(isLate bool) bool {
+func (h *pushHub) handleTick(tickDelay time.Duration) bool {
 	if checkAt := time.Duration(h.checkAt.Load()); checkAt == 0 || getMonotonicTime() < checkAt {
 		return checkAt != 0
 	}
 	var actions []func()
 	h.mutex.Lock()
 	now, nextDelay := time.Now(), maxStreamIdleTime
+	if tickDelay > maxHeartbeatDelay {
+		h.resumedAt = now
+	} else if tickDelay > maxTickDelay || h.areAllStreamsOverdue(now) {
+		h.stalledAt = now
+	}
 	for nodeID, stream := range h.streams {
 		if len(stream.subscriptions) == 0 {
 			if now.Sub(stream.receivedAt) >= maxStreamIdleTime {
@@ -393,11 +433,12 @@ func (h *pushHub) handleTick(isLate bool) bool {
 			}
 			continue
 		}
-		if isSilent := h.isSilent(stream, now, isLate); isSilent || h.isTooOld(stream.builtAt, now) {
+		if isSilent := h.isSilent(stream, now); isSilent || h.isTooOld(stream.builtAt, now) {
 			if isSilent {
+				h.probedAt[nodeID] = getMonotonicTime()
 				actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
 			}
-			for _, s := range h.removeStream(stream) {
+			for _, s := range h.removeStream(stream, isSilent) {
 				actions = append(actions, func() { s.receiver.endSubscription(s, wire.PushUnavailable, isSilent) })
 			}
 		}
@@ -436,6 +477,11 @@ func (h *pushHub) probeNode(nodeID uint32, probe *rootdiffv1.PageRead) {
 	cancel() // The call is not retried.
 	call := h.cluster.newRead(ctx, probe.Shard, pagesField)
 	probe.Id, probe.To = call.id, probe.From
+	call.onDone = func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.probedAt, nodeID)
+	}
 	call.setRequest(probe)
 	_ = stream.enqueue(nil, call) // A stream that has failed needs no probe.
 }

@@ -4,11 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -82,7 +79,7 @@ func (p *pagePrefetch) completeSuccessor() {
 		p.successor.sendAttempt()
 		return
 	}
-	p.successor.buffer, p.successor.encoded = p.call.buffer, p.call.encoded
+	p.successor.buffer, p.successor.encoded, p.successor.changes = p.call.buffer, p.call.encoded, p.call.changes
 	p.successor.finish(p.call.result, nil)
 }
 
@@ -188,7 +185,7 @@ func (r *diffReader) startPrefetch(ctx context.Context, index int) bool {
 	call := r.cluster.newRead(ctx, r.shard, pagesField)
 	nodeID := r.plan.selectReplica(r.cluster, r.shard, planned.AfterKey)
 	planned.prefetch = &pagePrefetch{call: call, nodeID: nodeID, releaseBytes: releaseBytes}
-	call.prefetchNodeID, call.isSinglePass, call.onDone = nodeID, true, planned.prefetch.handleCallDone
+	call.prefetchNodeID, call.isSinglePass, call.decodesAhead, call.onDone = nodeID, true, r.decodesAhead, planned.prefetch.handleCallDone
 	call.start(r.newPageRequest(call, planned.KeyRange, wire.MaxPageBytes, 0))
 	return true
 }
@@ -201,26 +198,4 @@ func (p *rangePlan) selectReplica(cluster *cluster, shard uint32, afterKey []byt
 		}
 	}
 	return cluster.selectIdlestReplica(shard, afterKey, p.avoidedNodeID)
-}
-
-// selectIdlestReplica returns the replica of shard whose node has the fewest unanswered pages of this client, of any
-// shard. The bulk window would otherwise fill with the requests that wait at the slowest node. Ties depend on
-// afterKey alone, so that the consumers of one diff tend to share a replica's cached page.
-func (c *cluster) selectIdlestReplica(shard uint32, afterKey []byte, avoidedNodeID uint32) (nodeID uint32) {
-	replicas := c.routing.Load().getReplicas(shard)
-	lowestCount, startIndex := int32(math.MaxInt32), uint64(uint32(xxhash.Sum64(afterKey)))
-	for offset := range uint64(len(replicas)) {
-		candidate := c.getNode(replicas[(startIndex+offset)%uint64(len(replicas))])
-		if candidate == nil {
-			continue
-		}
-		count := candidate.pageCount.Load()
-		if candidate.id == avoidedNodeID || candidate.isDown() {
-			count += maxRangeWindow
-		}
-		if count < lowestCount {
-			nodeID, lowestCount = candidate.id, count
-		}
-	}
-	return nodeID
 }

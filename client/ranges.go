@@ -132,7 +132,7 @@ func (r *rangeReader) getTargetRoot() ShardRoot {
 // selectRanges starts over with ranges, which it retains. There must be at least one. If they exceed one request,
 // the target must be exact; they are then planned as several, which are read in parallel.
 func (r *rangeReader) selectRanges(ranges []KeyRange, hashRatio uint32) {
-	r.selection = &diffSelection{cursorFilter: r.selection.cursorFilter, ranges: ranges, hashRatio: hashRatio}
+	r.selection = &diffSelection{cursorFilter: r.selection.cursorFilter, isStandbyOnly: r.selection.isStandbyOnly, ranges: ranges, hashRatio: hashRatio}
 	r.fromKind, r.lastKey, r.pageBytes, r.unreadRanges, r.takenKey = rootUnset, nil, wire.MaxPageBytes, ranges, nil
 	var splitKeys [][]byte
 	rangeCount, byteCount := 0, 0

@@ -64,6 +64,9 @@ type readCall struct {
 	rangeStart []byte
 	// encoder, if set, turns the changes of a page into encoded.
 	encoder *pageEncoder
+	// decodesAhead lets the call set changes, from changesPool.
+	decodesAhead bool
+	changes      *[]Change
 	// onDone runs once, after result or err is set, never inside start. It must not block. If it is
 	// nil, use wait.
 	onDone func()
@@ -118,8 +121,7 @@ func (r *readCall) getLane() lane {
 	return readLane
 }
 
-// sendAttempt selects a replica. Pages start at the shard's first follower, where the identical
-// requests of all clients share a cache and leave the leader to its writes. Other reads start at the
+// sendAttempt selects a replica. Pages start at routingTable.getPageReplicaIndex. Other reads start at the
 // preferred leader, which saves a round trip.
 func (r *readCall) sendAttempt() {
 	cluster, lane := r.cluster, r.getLane()
@@ -131,7 +133,7 @@ func (r *readCall) sendAttempt() {
 		preferredID = r.prefetchNodeID
 	} else {
 		if lane == pageLane && !r.startsAtLeader {
-			startIndex = 1
+			startIndex = cluster.routing.Load().getPageReplicaIndex(r.shard)
 		}
 		preferredID = cluster.getFallbackReplica(fallbackKey{r.shard, lane})
 		if preferredID == 0 && r.rangeStart != nil {
@@ -147,6 +149,9 @@ func (r *readCall) sendAttempt() {
 		if r.field == pagesField {
 			r.node, r.sentAt = stream.node, getMonotonicTime()
 			r.node.pageCount.Add(1)
+			if r.windowBytes > 0 {
+				r.priorSchedulingDelay = cluster.bulkQueue.readSchedulingDelay(r.sentAt)
+			}
 		}
 		err = stream.enqueue(nil, r)
 	}

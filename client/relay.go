@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 var errSilentRelay = errors.New("relay is silent")
@@ -44,7 +45,7 @@ func (f *relayFeed) startStream(source *relaySource) {
 	f.stopStream(source)
 	cluster := f.hub.cluster
 	stream := &relayStream{client: cluster.client}
-	stream.ctx, stream.abort = context.WithCancelCause(f.ctx)
+	stream.ctx, stream.abort = context.WithCancelCause(rpc.WithNodeID(f.ctx, source.relayID))
 	if source.requested.countShards() < int(cluster.shardCount) {
 		stream.shards = source.requested.listShards()
 	}

@@ -41,7 +41,9 @@ type relaySource struct {
 	// delivered holds the shards for which it has sent a doorbell, and stale those that its last frame listed.
 	// confirmed is the difference. A requested shard that is in neither is undecided, as on a relay that is starting.
 	delivered, stale, confirmed shardSet
-	hasFrame                    bool
+	// reached holds the stale shards that another relay would not confirm either.
+	reached  shardSet
+	hasFrame bool
 	// isStandby is true once the source has been kept although it confirms no needed shard.
 	isStandby bool
 	// isConnectionReused is true if the source began on an open connection.
@@ -69,7 +71,7 @@ type relayEffects interface {
 // The client ranks the relays by rendezvous hashing, and gets each shard from the best-ranked source that
 // confirms it. One rule covers failover, partitions and rebalancing: a source is asked for the shards that no
 // better one confirms, and is closed if it confirms none of them while another is open. New sources come from
-// three causes: there is none; shards are stale on all (a hedge); or the preferred relay is not among them
+// three causes: there is none; shards are stale on all, and out of their reach (a hedge); or the preferred relay is not among them
 // (a move). The old source stays until the new one confirms, so neither a hedge nor a move delays a doorbell.
 //
 // The end of a fault must not wait for a backoff. So a hedge stays open, as a standby, while no source confirms its
@@ -108,7 +110,7 @@ func newRelayPlanner(effects relayEffects, seed uint64, shards shardSet) *relayP
 		uncovered: slices.Clone(shards), listed: slices.Clone(shards), unconfirmed: slices.Clone(shards)}
 }
 
-// rankRelays returns the relays and then a few other nodes, each in the order that seed prefers. All clients
+// rankRelays returns the relays of the client's zone, the other relays and then a few other nodes, each in the order that seed prefers. All clients
 // choose the same other nodes, because every node that relays opens feeds of its own.
 func (t *routingTable) rankRelays(seed uint64) []uint32 {
 	others := slices.DeleteFunc(slices.Clone(t.nodeIDs), func(id uint32) bool { return slices.Contains(t.relayIDs, id) })
@@ -117,7 +119,9 @@ func (t *routingTable) rankRelays(seed uint64) []uint32 {
 		fallbacks[index] = others[index*len(others)/len(fallbacks)]
 	}
 	order := wire.OrderRelays(seed)
-	return append(slices.SortedFunc(slices.Values(t.relayIDs), order), slices.SortedFunc(slices.Values(fallbacks), order)...)
+	relayIDs := slices.SortedFunc(slices.Values(t.relayIDs), order)
+	localIDs := slices.DeleteFunc(slices.Clone(relayIDs), func(id uint32) bool { return !t.isInZone(id) })
+	return slices.Concat(localIDs, slices.DeleteFunc(relayIDs, t.isInZone), slices.SortedFunc(slices.Values(fallbacks), order))
 }
 
 func (p *relayPlanner) adoptRouting(routing *routingTable) {
@@ -226,6 +230,9 @@ func (p *relayPlanner) planSources(routing *routingTable) {
 	needed, hasLiveSource := p.uncovered, slices.ContainsFunc(p.sources, hasFrame)
 	if hasLiveSource {
 		needed.retainAll(p.listed)
+		for _, source := range p.sources {
+			needed.removeAll(source.reached)
+		}
 	}
 	switch {
 	case hasLiveSource && needed.isEmpty():
@@ -317,7 +324,7 @@ func (p *relayPlanner) reviseSources() {
 // requestShards keeps what source has said of the shards that remain, so that they do not become stale.
 func (p *relayPlanner) requestShards(source *relaySource, shards shardSet) {
 	copy(source.requested, shards)
-	for _, set := range []shardSet{source.delivered, source.stale, source.confirmed} {
+	for _, set := range []shardSet{source.delivered, source.stale, source.reached, source.confirmed} {
 		set.retainAll(shards)
 	}
 	p.effects.startStream(source)
@@ -384,7 +391,8 @@ func (p *relayPlanner) openSource(relayID uint32, shards shardSet) {
 		return
 	}
 	newSet := func() shardSet { return make(shardSet, len(shards)) }
-	source := &relaySource{relayID: relayID, openedTick: p.tick, requested: newSet(), delivered: newSet(), stale: newSet(), confirmed: newSet(), behind: newSet()}
+	source := &relaySource{relayID: relayID, openedTick: p.tick, requested: newSet(), delivered: newSet(), stale: newSet(), reached: newSet(),
+		confirmed: newSet(), behind: newSet()}
 	p.sources = append(p.sources, source)
 	p.sortSources()
 	p.markTried(relayID)

@@ -19,6 +19,8 @@ type relaySimulation struct {
 	// confirms decides what a relay says of a shard. Unreachable relays fail a dial, and silent ones never answer.
 	confirms                  func(relayID, shard uint32) bool
 	unreachableIDs, silentIDs []uint32
+	// areShardsReached is true if the relays hear the replicas of their stale shards.
+	areShardsReached bool
 
 	// openedIDs lists the relays of all sources so far.
 	openedIDs                 []uint32
@@ -85,6 +87,9 @@ func (s *relaySimulation) stepSource(source *relaySource) {
 			source.stale.addShard(shard)
 		}
 	}
+	if clear(source.reached); s.areShardsReached {
+		copy(source.reached, source.stale)
+	}
 	s.recordFrame(source)
 }
 
@@ -145,6 +150,17 @@ func TestShardWithoutQuorumCostsFewHedgesAndNoOtherShard(t *testing.T) {
 		}
 		require.Greater(t, len(s.openedIDs), 600/maxHedgeTicks)
 		require.Less(t, len(s.openedIDs), 5+2*600/maxHedgeTicks)
+	})
+}
+
+func TestLateShardsCostNoHedgeUntilTheRelayIsCutOff(t *testing.T) {
+	runWithSeeds(t, 5, 5, func(s *relaySimulation) {
+		s.confirms, s.areShardsReached = func(_, _ uint32) bool { return false }, true
+		s.runTicks(600)
+		require.Equal(t, 1, s.streamCount)
+		s.confirms, s.areShardsReached = func(relayID, _ uint32) bool { return relayID != s.ranking[0] }, false
+		s.runTicks(minHedgeTicks + 2)
+		require.Equal(t, simulatedShardCount, s.countConfirmedShards())
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 var (
 	doorbellsField      = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "doorbells")
 	staleShardsField    = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "stale_shards")
+	reachedShardsField  = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "reached_shards")
 	relayIDsField       = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_node_ids")
 	relayClockField     = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "relay_clock_us")
 	depthHistoriesField = rpc.GetFieldNumber(&rootdiffv1.Frame{}, "depth_histories")
@@ -69,14 +70,14 @@ func (s *relayStream) closeStream() {
 
 // frame is a decoded rootdiffv1.Frame.
 type frame struct {
-	doorbells, depthHistories []byte
-	relayClock                time.Duration
-	staleShards, relayIDs     []uint32
+	doorbells, depthHistories            []byte
+	relayClock                           time.Duration
+	staleShards, reachedShards, relayIDs []uint32
 }
 
 // parseMessage decodes data without allocating. doorbells aliases data.
 func (f *frame) parseMessage(data []byte) (err error) {
-	*f = frame{staleShards: f.staleShards[:0], relayIDs: f.relayIDs[:0]}
+	*f = frame{staleShards: f.staleShards[:0], reachedShards: f.reachedShards[:0], relayIDs: f.relayIDs[:0]}
 	for len(data) > 0 && err == nil {
 		field, fieldType, tagSize := protowire.ConsumeTag(data)
 		if tagSize < 0 {
@@ -101,6 +102,8 @@ func (f *frame) parseMessage(data []byte) (err error) {
 			f.relayClock = time.Duration(microseconds) * time.Microsecond
 		case staleShardsField:
 			f.staleShards, err = appendUvarints(f.staleShards, value)
+		case reachedShardsField:
+			f.reachedShards, err = appendUvarints(f.reachedShards, value)
 		case relayIDsField:
 			f.relayIDs, err = appendUvarints(f.relayIDs, value)
 		}

@@ -22,7 +22,7 @@ const scanPrefetchBytes = 2 << 10
 // maxLimitedPageChanges is the share of a limit above which a shard is read as if there were none, in parallel.
 const maxLimitedPageChanges = 1 << 16
 
-// Scan returns records in key order. Each shard is read at one root that covers every write acknowledged
+// Scan returns records in key order, or in its reverse. Each shard is read at one root that covers every write acknowledged
 // before the iteration began. An error is the last element. The caller owns each record, but one that it
 // retains keeps a whole page in memory.
 func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
@@ -37,41 +37,60 @@ func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record
 	}
 }
 
-func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Record, error) bool) error {
+// newScanReaders returns a reader of all keys for each shard of a scan.
+func (c *Client) newScanReaders(ctx context.Context, options *ScanOptions) ([]diffReader, error) {
 	selection, err := newDiffSelection([][]byte{options.Prefix}, options.KeysOnly, false)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := wire.CheckSize("AfterKey size in bytes", len(options.AfterKey), wire.MaxKeyBytes); err != nil {
-		return err
+		return nil, err
 	}
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	shards, err := wire.ShardSelection{Prefixes: selection.prefixes}.ListShards(cluster.shardCount)
+	if err != nil {
+		return nil, err
+	}
+	var roots []ShardRoot
+	if !options.At.IsZero() {
+		if roots, err = cluster.resolveTime(ctx, options.At, shards); err != nil {
+			return nil, err
+		}
+	}
+	readers := make([]diffReader, len(shards))
+	for index, shard := range shards {
+		readers[index] = diffReader{cluster: cluster, selection: selection, shard: shard}
+		if roots != nil {
+			readers[index].toKind, readers[index].to = rootExact, wire.Root{Position: roots[index].Position, Hash: roots[index].Root}
+		}
+	}
+	return readers, nil
+}
+
+func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Record, error) bool) error {
+	readers, err := c.newScanReaders(ctx, &options)
 	if err != nil {
 		return err
 	}
 	// Twice a shard's expected share of the limit makes a second page rare.
-	pageChanges := min(options.Limit, options.Limit/uint64(len(shards))*2+8)
+	pageChanges := min(options.Limit, options.Limit/uint64(len(readers))*2+8)
 	if pageChanges > maxLimitedPageChanges {
 		pageChanges = 0
 	}
-	s := &scanState{ctx: ctx, options: &options, shardCount: len(shards), bufferBytes: scanBufferBytes, pageChanges: uint32(pageChanges)}
-	var roots []ShardRoot
-	if !options.At.IsZero() {
-		if roots, err = cluster.resolveTime(ctx, options.At, shards); err != nil {
-			return err
+	s := &scanState{ctx: ctx, options: &options, shardCount: len(readers), bufferBytes: scanBufferBytes, pageChanges: uint32(pageChanges)}
+	scanners := make([]shardScanner, len(readers))
+	for index := range scanners {
+		scanner := &scanners[index]
+		scanner.scanState, scanner.reader = s, readers[index]
+		if options.Reverse {
+			scanner.reverse = &reverseReader{ranges: []pendingRange{{KeyRange: options.getKeyRange()}}}
+		} else {
+			scanner.reader.lastKey = options.AfterKey
 		}
-	}
-	scanners := make([]shardScanner, len(shards))
-	for index, shard := range shards {
-		scanners[index] = shardScanner{scanState: s, reader: diffReader{cluster: cluster, selection: selection, shard: shard, lastKey: options.AfterKey}}
-		if reader := &scanners[index].reader; roots != nil {
-			reader.toKind, reader.to = rootExact, wire.Root{Position: roots[index].Position, Hash: roots[index].Root}
-		}
-		scanners[index].startPage()
+		scanner.startPage()
 	}
 	merger := make(scannerHeap, 0, len(scanners))
 	for index := range scanners {
@@ -84,9 +103,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 		}
 	}
 	// A sorted slice is a heap.
-	slices.SortFunc(merger, func(first, second heapEntry) int {
-		return bytes.Compare(first.scanner.change.Key, second.scanner.change.Key)
-	})
+	slices.SortFunc(merger, func(first, second heapEntry) int { return first.scanner.compareKeys(second.scanner) })
 	for recordCount := uint64(1); len(merger) > 0; recordCount++ {
 		scanner := merger[0].scanner
 		if scanner.lacksValue {
@@ -149,6 +166,8 @@ type shardScanner struct {
 	lacksValue  bool
 	// next is the request for the next page, or nil after the last.
 	next *scanPage
+	// reverse is nil in an ascending scan.
+	reverse *reverseReader
 }
 
 func (s *shardScanner) startPage() {
@@ -163,6 +182,10 @@ func (s *shardScanner) startPage() {
 	shareBytes, pageChanges := s.bufferBytes/s.shardCount, s.pageChanges
 	if pageChanges == 0 && shareBytes < wire.RangeBytes {
 		pageChanges = maxLimitedPageChanges // Without a limit, the snapshot could be split into pages of wire.RangeBytes.
+	}
+	if s.reverse != nil {
+		s.startReversePage(shareBytes, pageChanges)
+		return
 	}
 	s.next = s.newScanPage(shareBytes)
 	s.reader.startPage(s.next.call, uint32(min(shareBytes, wire.FullPageBytes)), pageChanges)
@@ -197,6 +220,9 @@ func (s *shardScanner) readNext() (bool, error) {
 }
 
 func (s *shardScanner) takePage() error {
+	if s.reverse != nil {
+		return s.takeReversePage()
+	}
 	page, err := s.reader.cluster.client.waitForPage(s.ctx, s.next.call)
 	if err != nil {
 		return err
@@ -226,7 +252,19 @@ type heapEntry struct {
 func (s *shardScanner) newHeapEntry() heapEntry {
 	var head [16]byte
 	copy(head[:], s.change.Key[min(len(s.options.Prefix), len(s.change.Key)):])
-	return heapEntry{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:]), s}
+	high, low := binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:])
+	if s.reverse != nil {
+		high, low = ^high, ^low
+	}
+	return heapEntry{high, low, s}
+}
+
+// compareKeys orders the current keys of two scanners as the scan returns them.
+func (s *shardScanner) compareKeys(other *shardScanner) int {
+	if s.reverse != nil {
+		s, other = other, s
+	}
+	return bytes.Compare(s.change.Key, other.change.Key)
 }
 
 func (e *heapEntry) isBefore(other *heapEntry) bool {
@@ -236,7 +274,7 @@ func (e *heapEntry) isBefore(other *heapEntry) bool {
 	if e.low != other.low {
 		return e.low < other.low
 	}
-	return bytes.Compare(e.scanner.change.Key, other.scanner.change.Key) < 0
+	return e.scanner.compareKeys(other.scanner) < 0
 }
 
 // scannerHeap is a binary heap of scanners by their current key.

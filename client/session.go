@@ -195,7 +195,7 @@ func (w *shardWriter) abandon(batch *writeBatch, pending *transaction, err error
 		return
 	}
 	w.asynchronousCount--
-	w.cluster.client.completions.push(completion{done: pending.done, shard: w.shard, err: err})
+	w.cluster.client.completions.push(completion{done: pending.done, result: WriteResult{Shard: w.shard}, err: err})
 }
 
 func (w *shardWriter) abandonBatch(batch *writeBatch, err error) {
@@ -272,7 +272,8 @@ var errTooLate = fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "the sha
 // refuseLateWrites fails the unsent writes whose deadline has passed or is within limits; see writeWindow. Unless it is infeasible, a batch
 // first waits for a third of its timeout, so that a brief congestion does not refuse every write with a short one.
 func (w *shardWriter) refuseLateWrites(now time.Duration, limits deadlineLimits) {
-	for _, batch := range w.queue {
+	// At least the first inFlightCount batches have a sequence, and they are not in the cache.
+	for _, batch := range w.queue[w.inFlightCount:] {
 		// A process that is short of CPU can reach a write after its deadline, but before the monitor does.
 		if batch.sequence == 0 && batch.earliestDeadline <= now {
 			w.abandonUntil(batch, now, w.newAbandonError(batch, context.DeadlineExceeded))

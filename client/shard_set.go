@@ -27,6 +27,16 @@ func (s shardSet) setShard(shard uint32, isMember bool) {
 	}
 }
 
+// assignShards replaces the members by those of shards that are below shardCount.
+func (s shardSet) assignShards(shards []uint32, shardCount uint32) {
+	clear(s)
+	for _, shard := range shards {
+		if shard < shardCount {
+			s.addShard(shard)
+		}
+	}
+}
+
 func (s shardSet) addAll(other shardSet) {
 	for index := range s {
 		s[index] |= other[index]

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -34,7 +33,7 @@ type shardWriter struct {
 	ownMutex sync.Mutex
 	queue    []*writeBatch
 	// firstBatches backs queue while it is short, which saves a cache miss.
-	firstBatches [3]*writeBatch
+	firstBatches [4]*writeBatch
 	nextOrdinal  uint64
 	barriers     []flushBarrier
 	// liveCount counts the transactions in queue whose callers wait; asynchronousCount is a subset.
@@ -89,6 +88,9 @@ func (w *shardWriter) add(operations []Operation, option *WriteOption, pending t
 		return false, err
 	}
 	w.enqueue(operations, option, pending, now)
+	if pending.waiter == nil && w.canStage() {
+		w.cluster.getIntakeLink(w.shard).CompareAndSwap(nil, w.stream)
+	}
 	return true, nil
 }
 
@@ -105,20 +107,26 @@ func (w *shardWriter) checkOpen() error {
 
 // enqueue appends a valid transaction to the queue of an open writer.
 func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pending transaction, now time.Duration) {
-	var batch *writeBatch
-	if len(w.queue) > 0 {
+	batch := w.getOpenBatch(sumOperationBytes(operations), now)
+	batch.data = option.appendTransaction(batch.data, operations)
+	w.recordTransaction(batch, pending)
+}
+
+// getOpenBatch returns the batch of an open writer that takes a transaction of about byteCount bytes, which was issued at now.
+func (w *shardWriter) getOpenBatch(byteCount int, now time.Duration) (batch *writeBatch) {
+	if len(w.queue) > w.inFlightCount { // A batch in flight is closed, and not in the cache.
 		batch = w.queue[len(w.queue)-1]
 	}
 	if batch == nil || batch.isClosed {
 		batch = w.cluster.client.batches.take(w.nextOrdinal, now)
 		w.queue, w.nextOrdinal = append(w.queue, batch), w.nextOrdinal+1
 	}
-	batch.reserve(sumOperationBytes(operations))
-	if option.idempotencyKey == "" {
-		batch.data = wire.AppendTransaction(batch.data, option.depth, operations)
-	} else {
-		batch.data = wire.AppendKeyedTransaction(batch.data, option.depth, option.idempotencyKey, operations)
-	}
+	batch.reserve(byteCount)
+	return batch
+}
+
+// recordTransaction follows the addition of pending's packed form to batch.
+func (w *shardWriter) recordTransaction(batch *writeBatch, pending transaction) {
 	batch.isClosed = len(batch.data) >= batchBytes
 	w.chargeBytes(batch.record(pending))
 	w.cluster.checkWritersBy(pending.deadline)
@@ -238,25 +246,10 @@ func (w *shardWriter) completeBatch(index int, result *wire.CommandResult) {
 	if !w.isDraining {
 		w.failureCount, w.lastError = 0, nil
 	}
-	item, asynchronousCount := completion{batch: batch, shard: w.shard, position: result.Position}, batch.liveCount
-	if len(result.OwnPositions) > 0 {
-		item.ownPositions = bytes.Clone(result.OwnPositions)
-	}
-	for pending, outcome := range item.iterateResults {
-		if pending.outcome = result.Outcomes[outcome.index]; pending.waiter != nil {
-			pending.waiter.complete(interpretOutcome(outcome.result, pending.outcome))
-			asynchronousCount--
-		}
-	}
-	w.liveCount, w.asynchronousCount = w.liveCount-batch.liveCount, w.asynchronousCount-asynchronousCount
-	if asynchronousCount == 0 {
-		w.chargeBytes(-batch.chargedBytes)
-		client.batches.recycle(batch)
-		return
-	}
-	client.completions.queuedBytes.Add(int64(batch.chargedBytes))
+	w.liveCount -= batch.liveCount
+	w.asynchronousCount -= client.completions.addBatch(batch, w.shard, result)
 	w.chargeBytes(-batch.chargedBytes)
-	client.completions.add(item)
+	client.batches.recycle(batch)
 }
 
 // dispatchBatches restores the invariants after an event, and continues sending.

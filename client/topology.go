@@ -41,16 +41,26 @@ type routingTable struct {
 	nodeIDs                    []uint32 // Sorted.
 	addresses                  []string // Parallel to nodeIDs.
 	relayIDs                   []uint32
+	// standbyAddresses are asked for the topology last.
+	standbyAddresses []string
 	// The replicas of shard s, preferred leader first, are replicaIDs[offsets[s]:offsets[s+1]].
 	replicaIDs, offsets []uint32
+	// zoneNodeIDs has the nodes in Config.Zone, sorted.
+	zoneNodeIDs []uint32
 }
 
-func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
+func newRoutingTable(topology *rootdiffv1.Topology, zone string) *routingTable {
 	table := &routingTable{version: topology.Version, relayIDs: topology.RelayNodeIds, offsets: make([]uint32, 1, len(topology.Shards)+1)}
 	table.retention = time.Duration(topology.RetentionMs) * time.Millisecond
 	table.retentionMargin = wire.GetRetentionMargin(table.retention)
 	for _, node := range slices.SortedFunc(slices.Values(topology.Nodes), func(a, b *rootdiffv1.Node) int { return cmp.Compare(a.Id, b.Id) }) {
 		table.nodeIDs, table.addresses = append(table.nodeIDs, node.Id), append(table.addresses, node.GrpcAddress)
+		if zone != "" && node.Zone == zone {
+			table.zoneNodeIDs = append(table.zoneNodeIDs, node.Id)
+		}
+	}
+	for _, node := range topology.StandbyNodes {
+		table.standbyAddresses = append(table.standbyAddresses, node.GrpcAddress)
 	}
 	for _, shard := range topology.Shards {
 		table.replicaIDs = append(append(table.replicaIDs, shard.NodeIds...), shard.LeavingNodeIds...)
@@ -61,6 +71,35 @@ func newRoutingTable(topology *rootdiffv1.Topology) *routingTable {
 
 func (t *routingTable) getReplicas(shard uint32) []uint32 {
 	return t.replicaIDs[t.offsets[shard]:t.offsets[shard+1]]
+}
+
+func (t *routingTable) isInZone(nodeID uint32) bool {
+	_, found := slices.BinarySearch(t.zoneNodeIDs, nodeID)
+	return found
+}
+
+// getPageReplicaIndex returns the index among getReplicas of the primary source of a shard's pages. It prefers the first follower, where
+// the identical requests of all clients share a cache and leave the leader to its writes.
+func (t *routingTable) getPageReplicaIndex(shard uint32) int { return t.findZoneReplica(shard, 1) }
+
+// getPushReplicaIndex is getPageReplicaIndex for pushes. It prefers the leader, which has each root first and is never behind the writes.
+// In a large cluster with more nodes than shards, a client's shards share few nodes, so a second source for each would double its connections.
+func (t *routingTable) getPushReplicaIndex(shard uint32) int {
+	if shardCount := len(t.offsets) - 1; len(t.nodeIDs) > max(shardCount, keptStreamCount) {
+		return t.getPageReplicaIndex(shard)
+	}
+	return t.findZoneReplica(shard, 0)
+}
+
+// findZoneReplica returns the index of the first replica in the client's zone, counting from startIndex, or else startIndex.
+func (t *routingTable) findZoneReplica(shard uint32, startIndex int) int {
+	replicas := t.getReplicas(shard)
+	for offset := 0; offset < len(replicas) && len(t.zoneNodeIDs) > 0; offset++ {
+		if index := (startIndex + offset) % len(replicas); t.isInZone(replicas[index]) {
+			return index
+		}
+	}
+	return min(startIndex, max(len(replicas)-1, 0))
 }
 
 func (t *routingTable) findAddress(nodeID uint32) (string, bool) {
@@ -179,7 +218,7 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) *Error {
 	case current.id != id:
 		err = apierror.New(apierror.Unavailable, "expected the topology of cluster %s, actual %s", current.id, id)
 	case len(topology.Shards) > 0 && topology.Version >= current.routing.Load().version:
-		current.routing.Store(newRoutingTable(topology))
+		current.routing.Store(newRoutingTable(topology, c.config.Zone))
 	case topology.Version == current.routing.Load().version:
 		current.setRelayIDsLocked(topology.RelayNodeIds)
 	}
@@ -209,10 +248,11 @@ func (c *cluster) setRelayIDsLocked(relayIDs []uint32) {
 func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootdiffv1.Topology, *Error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var addresses []string
+	var addresses, standbyAddresses []string
 	clusterID, delay := c.config.ClusterID, firstContactHedgeDelay
 	if current := c.cluster.Load(); current != nil {
 		addresses, clusterID, delay = current.sampleAddresses(), current.id, hedgeDelay
+		standbyAddresses = shuffle(current.routing.Load().standbyAddresses)
 	}
 	census := rpc.ClusterCensus{Addresses: c.config.Endpoints, HasClusterID: clusterID != ClusterID{}, HasToken: c.config.Token != ""}
 	if census.HasClusterID {
@@ -220,10 +260,13 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 	}
 	sampledAddresses := addresses
 	for _, endpoint := range shuffle(c.config.Endpoints) {
-		if !slices.Contains(sampledAddresses, endpoint) {
+		if !slices.Contains(sampledAddresses, endpoint) && !slices.Contains(standbyAddresses, endpoint) {
 			addresses = append(addresses, endpoint)
 		}
 	}
+	// A standby node behind a cut link has an old topology, but after the loss of the primary site no other node answers.
+	addresses = slices.Insert(addresses, min(len(addresses), maxHedgedRequestCount-1), standbyAddresses[:min(len(standbyAddresses), 1)]...)
+	addresses = append(addresses, standbyAddresses[min(len(standbyAddresses), 1):min(len(standbyAddresses), maxHedgedRequestCount)]...)
 	type answer struct {
 		address  string
 		topology *rootdiffv1.Topology
@@ -265,7 +308,7 @@ func (c *Client) fetchTopology(ctx context.Context, knownVersion uint64) (*rootd
 }
 
 func listNodeAddresses(topology *rootdiffv1.Topology) (addresses []string) {
-	for _, node := range topology.Nodes {
+	for _, node := range slices.Concat(topology.Nodes, topology.StandbyNodes) {
 		addresses = append(addresses, node.GrpcAddress)
 	}
 	return append(addresses, topology.LostAddresses...)

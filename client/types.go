@@ -112,8 +112,10 @@ type ShardRoot struct {
 // ScanOptions selects the records of a Scan.
 type ScanOptions struct {
 	Prefix []byte
-	// AfterKey skips the keys up to and including it.
+	// AfterKey skips the keys up to and including it, in the order of the scan.
 	AfterKey []byte
+	// Reverse returns the keys in descending order.
+	Reverse bool
 	// Limit is the maximum record count; 0 means no limit.
 	Limit    uint64
 	KeysOnly bool
@@ -210,7 +212,7 @@ type FollowOptions struct {
 	Shards    []uint32
 	Partition Partition
 	// Group shares the shards with the other members that have this name and the same Prefixes, in place
-	// of Shards and Partition. All of them must agree on StoreCursors and FencedSink. Without StoreCursors, a
+	// of Shards and Partition. All of them must agree on StoreCursors, FencedSink and StandbyOnly. Without StoreCursors, a
 	// dead member's shards pass to the others within 3 s. Two members can briefly read one shard, so the handler must
 	// still swap the cursor.
 	Group string
@@ -218,6 +220,8 @@ type FollowOptions struct {
 	// picks an ID and passes its shards on as soon as it returns. With StoreCursors, starting a member declares
 	// that the earlier one with its ID applies no further batch; if that still runs, it fails with ErrConditionFailed.
 	GroupMember string
+	// GroupRunID is for Confirmation.RunID. Draw a random one at each start of the consumer.
+	GroupRunID string
 	// StoreCursors continues each shard from the cursor that the cluster has stored for Group, in place
 	// of LoadCursors. Delivery is then at least once: after a crash, the last few seconds are repeated.
 	// Until a shard's first batch with CaughtUp, keys that changed and changed back are delivered too. No
@@ -234,6 +238,10 @@ type FollowOptions struct {
 	// Every diff then has the keys that changed and changed back. After a restore, OnAssign also lists each shard that the cluster
 	// no longer has, for one empty snapshot. See journal/stored-cursors.md.
 	FencedSink bool
+	// StandbyOnly delivers only what the standby site has stored, so that the loss of the primary site takes nothing back and causes no
+	// resnapshot. It is off by default because each batch waits for that site, and shards are stale while it is unreachable. Turn it on
+	// if the handler's effects cannot be undone. It has no effect on a shard without a standby replica. See journal/standby-site.md.
+	StandbyOnly bool
 	// NeedsKeepAlive is for a proxy: the member has shards only while somebody calls ConfirmCursors with
 	// its GroupMember about every 500 ms.
 	NeedsKeepAlive bool

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"maps"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -100,14 +102,22 @@ func (p *uploadProgress) recordAcknowledgedBytes(byteCount, socketBacklogBytes u
 // isUploadingTo reports whether an upload to address has advanced within the silence limit.
 func (c *cluster) isUploadingTo(address string, now time.Duration) bool {
 	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for _, node := range c.nodes {
-		advancedAt := time.Duration(node.uploadAdvancedAt.Load())
-		if node.address == address && advancedAt != 0 && now-advancedAt < (exchangeSilenceTicks-1)*monitorInterval {
-			return true
-		}
+	nodes := slices.Collect(maps.Values(c.nodes))
+	c.mutex.RUnlock()
+	return slices.ContainsFunc(nodes, func(n *node) bool { return n.address == address && n.isUploading(now) })
+}
+
+func (n *node) isUploading(now time.Duration) bool {
+	advancedAt := time.Duration(n.uploadAdvancedAt.Load())
+	if advancedAt != 0 && now-advancedAt < (exchangeSilenceTicks-1)*monitorInterval {
+		return true
 	}
-	return false
+	// A pause of this process ages advancedAt, but counts as one tick of the stream.
+	return slices.ContainsFunc(n.appendExchanges(nil), func(e *exchange) bool {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		return len(e.sentWrites) > 0 && e.upload.uploadedBytes < e.upload.backlogEndBytes && e.silence.TickCount < exchangeSilenceTicks-1
+	})
 }
 
 // getUpload returns the progress as of the last tick.

@@ -49,6 +49,18 @@ func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
 	require.Same(t, connection, current)
 }
 
+func TestPauseOfTheProcessDoesNotEndAnUpload(t *testing.T) {
+	stream, uploading := &exchange{sentWrites: make([]sentWrites, 1), upload: uploadProgress{sentBytes: 1 << 20}}, new(node)
+	uploading.exchanges[writeLane] = stream
+	require.False(t, uploading.isUploading(time.Minute), "the upload has never advanced")
+	require.True(t, stream.upload.recordAcknowledgedBytes(minBacklogBytes, minBacklogBytes, 1))
+	uploading.uploadAdvancedAt.Store(1)
+	stream.silence.TickCount = 1
+	require.True(t, uploading.isUploading(time.Minute))
+	stream.silence.TickCount = exchangeSilenceTicks
+	require.False(t, uploading.isUploading(time.Minute))
+}
+
 func TestAcknowledgedReadsAreNoProgressOfBlockedWrites(t *testing.T) {
 	upload := uploadProgress{sentBytes: 8 << 20}
 	require.False(t, upload.recordAcknowledgedBytes(4<<20, 0, 1))

@@ -7,10 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -41,7 +39,7 @@ func (c *Client) Batch(ctx context.Context, operations []Operation, options ...W
 // write, but cancelling ctx after the call has no effect.
 //
 // If PutAsync returns nil, done is called exactly once. The callbacks of a Client run one at a time,
-// so they should not block. If done is nil, Flush reports a failure.
+// so they should not block. After a failover they can run in another order than the writes. If done is nil, Flush reports a failure.
 func (c *Client) PutAsync(ctx context.Context, key, value []byte, done func(WriteResult, error), options ...WriteOption) error {
 	option := mergeWriteOptions(ctx, options)
 	return c.writeAsync(ctx, []Operation{option.newOperation(OperationPut, key, value)}, &option, done)
@@ -100,6 +98,7 @@ func (c *Client) flushWriters(ctx context.Context, isSelected func(*shardWriter)
 }
 
 func (c *cluster) addBarriers(isSelected func(*shardWriter) bool) (barriers []chan struct{}) {
+	c.drainIntakes()
 	for writer := range c.iterateWriters {
 		if !isSelected(writer) {
 			continue
@@ -115,6 +114,13 @@ var errBatchCondition = apierror.New(apierror.InvalidArgument, "a condition opti
 
 func (o *WriteOption) newOperation(kind OperationKind, key, value []byte) Operation {
 	return Operation{Kind: kind, Condition: o.condition, Key: key, Value: value, ValueHash: o.valueHash}
+}
+
+func (o *WriteOption) appendTransaction(buffer []byte, operations []Operation) []byte {
+	if o.idempotencyKey == "" {
+		return wire.AppendTransaction(buffer, o.depth, operations)
+	}
+	return wire.AppendKeyedTransaction(buffer, o.depth, o.idempotencyKey, operations)
 }
 
 // writeWaiter receives the result of a synchronous write.
@@ -161,9 +167,6 @@ func (c *Client) getWriteDeadline(ctx context.Context, now time.Duration) time.D
 
 // submit validates a transaction and appends it to its shard's queue.
 func (c *Client) submit(ctx context.Context, operations []Operation, option *WriteOption, pending transaction) (*shardWriter, error) {
-	if cluster := c.cluster.Load(); cluster != nil && len(operations) > 0 {
-		prefetch.Write(cluster.getWriter(keyspace.LocateKey(operations[0].Key, cluster.shardCount), false))
-	}
 	if err := ctx.Err(); err != nil {
 		return nil, newTimeoutError("write", nil, err)
 	}
@@ -181,7 +184,10 @@ func (c *Client) submit(ctx context.Context, operations []Operation, option *Wri
 	if err != nil {
 		return nil, err
 	}
-	writer := cluster.getWriter(shard, false)
+	writer, link := cluster.getWriter(shard, false), cluster.getIntakeLink(shard)
+	if stream := link.Load(); stream != nil && stream.stageWrite(writer, link, operations, option, &pending, now) {
+		return writer, nil
+	}
 	// An overloaded shard sheds write-backs, which would hold up the outside writes behind them. They
 	// use a second session unless they have to stay behind an asynchronous write.
 	if option.depth > 0 && pending.waiter != nil && !writer.hasAsynchronousWrites() {
@@ -212,18 +218,27 @@ const writerPageShardCount = 64
 
 // writerPage holds the two sessions of each of some consecutive shards.
 type writerPage struct {
+	intakeLinks     [writerPageShardCount]intakeLink
 	main, writeBack [writerPageShardCount]shardWriter
 }
 
-func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
-	slot, index := &c.writers[shard/writerPageShardCount], shard%writerPageShardCount
+func (c *cluster) getWriterPage(shard uint32) *writerPage {
+	slot := &c.writers[shard/writerPageShardCount]
 	if slot.Load() == nil {
-		slot.CompareAndSwap(nil, c.newWriterPage(shard-index))
+		slot.CompareAndSwap(nil, c.newWriterPage(shard-shard%writerPageShardCount))
 	}
+	return slot.Load()
+}
+
+func (c *cluster) getWriter(shard uint32, isForWriteBacks bool) *shardWriter {
 	if isForWriteBacks {
-		return &slot.Load().writeBack[index]
+		return &c.getWriterPage(shard).writeBack[shard%writerPageShardCount]
 	}
-	return &slot.Load().main[index]
+	return &c.getWriterPage(shard).main[shard%writerPageShardCount]
+}
+
+func (c *cluster) getIntakeLink(shard uint32) *intakeLink {
+	return &c.getWriterPage(shard).intakeLinks[shard%writerPageShardCount]
 }
 
 func (c *cluster) newWriterPage(firstShard uint32) *writerPage {

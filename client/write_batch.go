@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
@@ -31,8 +30,6 @@ type transaction struct {
 	endOffset uint32
 	// isAbandoned is true once the caller has been given an error.
 	isAbandoned bool
-	// outcome is set when the batch is applied.
-	outcome wire.Outcome
 }
 
 // writeBatch is the content of one wire.Command. Its shard writer's mutex guards it.
@@ -40,7 +37,7 @@ type writeBatch struct {
 	data         []byte
 	transactions []transaction
 	// firstTransactions backs transactions while it is short, which saves a cache miss.
-	firstTransactions [2]transaction
+	firstTransactions [3]transaction
 	// isClosed is true once no transaction may be added.
 	isClosed bool
 	// isFence is true once every transaction was abandoned while the batch had a sequence; see fence.go.
@@ -76,6 +73,8 @@ type writeBatch struct {
 type batchPool struct {
 	mutex sync.Mutex
 	small []*writeBatch
+	// isUsed is true if a batch was taken since the last call of releaseIfUnused.
+	isUsed bool
 }
 
 // largeBuffers are lent to a batch that outgrows maxSmallBatchBytes.
@@ -89,6 +88,7 @@ var largeBufferPool = sync.Pool{New: func() any { return new(largeBuffers) }}
 // take returns an empty batch.
 func (p *batchPool) take(ordinal uint64, now time.Duration) (batch *writeBatch) {
 	p.mutex.Lock()
+	p.isUsed = true
 	if last := len(p.small) - 1; last >= 0 {
 		batch, p.small[last], p.small = p.small[last], nil, p.small[:last]
 		if last >= 2 {
@@ -98,7 +98,7 @@ func (p *batchPool) take(ordinal uint64, now time.Duration) (batch *writeBatch) 
 	}
 	p.mutex.Unlock()
 	if batch == nil {
-		batch = new(writeBatch)
+		batch = &writeBatch{data: make([]byte, 0, maxPrefetchedBytes)}
 		batch.transactions = batch.firstTransactions[:0]
 	}
 	batch.ordinal, batch.createdAt, batch.earliestDeadline = ordinal, now, math.MaxInt64
@@ -107,7 +107,12 @@ func (p *batchPool) take(ordinal uint64, now time.Duration) (batch *writeBatch) 
 
 // reserve precedes the addition of about byteCount bytes.
 func (b *writeBatch) reserve(byteCount int) {
-	if size := len(b.data) + byteCount; size <= cap(b.data) || size <= maxSmallBatchBytes || b.lender != nil {
+	size := len(b.data) + byteCount
+	if size <= cap(b.data) || b.lender != nil {
+		return
+	}
+	if size <= maxSmallBatchBytes {
+		b.data = append(make([]byte, 0, maxSmallBatchBytes), b.data...)
 		return
 	}
 	lender := largeBufferPool.Get().(*largeBuffers)
@@ -132,11 +137,17 @@ func (p *batchPool) recycle(batch *writeBatch) {
 	}
 }
 
-// releaseMemory is for a client that has become idle.
-func (p *batchPool) releaseMemory() {
+// releaseIfUnused frees the batches if none was taken since its last call, and reports whether it did. A busy client
+// that has no write in progress for a moment keeps them.
+func (p *batchPool) releaseIfUnused() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isUsed {
+		p.isUsed = false
+		return false
+	}
 	p.small = nil
+	return true
 }
 
 // record adds pending, whose packed form was just appended to b.data, and returns the bytes to charge.

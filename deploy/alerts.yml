@@ -31,6 +31,11 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} shards lack a replica."}
+      - alert: RootdiffStandbyLagging
+        expr: max(rootdiff_standby_lag_seconds) > 2
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The standby site is {{ $value | humanizeDuration }} behind. The loss of the primary site would lose those writes."}
       - alert: RootdiffReplicaDamaged
         expr: increase(rootdiff_damaged_stores_total[1h]) + increase(rootdiff_damaged_replicas_total[1h]) + increase(rootdiff_diverged_replicas_total[1h]) > 0
         labels: {severity: ticket}
@@ -45,28 +50,28 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The scrub does not finish within its period, so damage can go unnoticed. See the node's log."}
       - alert: RootdiffConsumerLagging
-        expr: rootdiff_cluster_max_online_consumer_lag_seconds > 300
+        expr: max without (instance) (rootdiff_consumer_online_lag_seconds) > 300
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.consumer }} is more than 5 minutes behind. Run rootdiff consumer list."}
       - alert: RootdiffConsumerOffline
-        expr: rootdiff_cluster_offline_consumers > 0
+        expr: max without (instance) (rootdiff_consumer_offline_instances) > 0
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "{{ $value }} consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.consumer }} stopped reporting. Restart it, or run rootdiff consumer remove."}
       - alert: RootdiffGroupBlocked
-        expr: rootdiff_cluster_blocked_groups > 0
+        expr: max without (instance) (rootdiff_consumer_blocked_instances) > 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} consumer groups wait for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
+        annotations: {summary: "The group {{ $labels.consumer }} waits for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
       - alert: RootdiffCursorExpiring
-        expr: rootdiff_cluster_max_unheld_consumer_lag_seconds > 0.75 * rootdiff_retention_seconds
+        expr: max without (instance) (rootdiff_consumer_unheld_lag_seconds / ignoring (consumer, kind) group_left rootdiff_retention_seconds) > 0.75
         labels: {severity: page}
-        annotations: {summary: "A consumer has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.consumer }} has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
       - alert: RootdiffHoldEnding
-        expr: rootdiff_cluster_max_hold_usage_ratio > 0.75
+        expr: max without (instance) (rootdiff_consumer_hold_usage_ratio) > 0.75
         labels: {severity: page}
-        annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
+        annotations: {summary: "The {{ $labels.kind }} {{ $labels.consumer }} has used 75% of its hold's limit. Restart it, or raise the limit."}
       - alert: RootdiffTimeSetBack
         expr: increase(rootdiff_time_set_backs_total[1h]) > 0
         labels: {severity: ticket}

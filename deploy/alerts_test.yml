@@ -10,6 +10,7 @@ tests:
       - {series: rootdiff_unhealthy, values: 0x9 1x120}
       - {series: rootdiff_metadata_sync_age_seconds, values: 1x9 90x120}
       - {series: rootdiff_cluster_under_replicated_shards, values: 0x9 2x120}
+      - {series: rootdiff_standby_lag_seconds, values: 0.4x9 90x120}
       - {series: rootdiff_damaged_replicas_total, values: 0x99 1x30}
       - {series: rootdiff_damaged_stores_total, values: 0x130}
       - {series: rootdiff_incomplete_replicas, values: 0x9 2x120}
@@ -19,11 +20,11 @@ tests:
       - {series: rootdiff_expiry_suspended_shards, values: 0x9 3x120}
       - {series: rootdiff_erasure_overdue_seconds, values: 0x9 60+60x120}
       - {series: rootdiff_time_set_backs_total, values: 0x19 1x110}
-      - {series: rootdiff_cluster_max_unheld_consumer_lag_seconds, values: 0x9 70000x120}
-      - {series: rootdiff_cluster_max_hold_usage_ratio, values: 0.7x9 0.8x120}
-      - {series: rootdiff_cluster_max_online_consumer_lag_seconds, values: 0x9 400x120}
-      - {series: rootdiff_cluster_offline_consumers, values: 0x9 3x120}
-      - {series: rootdiff_cluster_blocked_groups, values: 0x9 2x120}
+      - {series: 'rootdiff_consumer_unheld_lag_seconds{consumer="billing", kind="group"}', values: 0x9 70000x120}
+      - {series: 'rootdiff_consumer_hold_usage_ratio{consumer="billing", kind="group"}', values: 0.7x9 0.8x120}
+      - {series: 'rootdiff_consumer_online_lag_seconds{consumer="billing", kind="group"}', values: 0x9 400x120}
+      - {series: 'rootdiff_consumer_offline_instances{consumer="billing", kind="group"}', values: 0x9 3x120}
+      - {series: 'rootdiff_consumer_blocked_instances{consumer="billing", kind="group"}', values: 0x9 2x120}
       - {series: rootdiff_retention_seconds, values: 86400x130}
       - {series: rootdiff_disk_free_bytes, values: 1000x9 1000-5x120}
       - {series: rootdiff_disk_reserve_bytes, values: 100x130}
@@ -87,32 +88,32 @@ tests:
       - alertname: RootdiffConsumerLagging
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "A consumer is more than 5 minutes behind. Run rootdiff consumer list."}
+          - exp_labels: {severity: ticket, consumer: billing, kind: group}
+            exp_annotations: {summary: "The group billing is more than 5 minutes behind. Run rootdiff consumer list."}
       - {alertname: RootdiffConsumerOffline, eval_time: 9m}
       - alertname: RootdiffConsumerOffline
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations: {summary: "3 consumers stopped reporting. Restart them, or run rootdiff consumer remove."}
+          - exp_labels: {severity: ticket, consumer: billing, kind: group}
+            exp_annotations: {summary: "The group billing stopped reporting. Restart it, or run rootdiff consumer remove."}
       - {alertname: RootdiffGroupBlocked, eval_time: 9m}
       - alertname: RootdiffGroupBlocked
         eval_time: 12m
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: "2 consumer groups wait for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
+          - exp_labels: {severity: page, consumer: billing, kind: group}
+            exp_annotations: {summary: "The group billing waits for a stopped member. Run rootdiff status, which names it and the command that ends the wait."}
       - {alertname: RootdiffCursorExpiring, eval_time: 9m}
       - alertname: RootdiffCursorExpiring
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: "A consumer has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
+          - exp_labels: {severity: page, consumer: billing, kind: group}
+            exp_annotations: {summary: "The group billing has used 75% of the retention period. Restart it, or run rootdiff consumer hold."}
       - {alertname: RootdiffHoldEnding, eval_time: 9m}
       - alertname: RootdiffHoldEnding
         eval_time: 2h
         exp_alerts:
-          - exp_labels: {severity: page}
-            exp_annotations: {summary: "A consumer has used 75% of its hold's limit. Restart it, or raise the limit."}
+          - exp_labels: {severity: page, consumer: billing, kind: group}
+            exp_annotations: {summary: "The group billing has used 75% of its hold's limit. Restart it, or raise the limit."}
       - {alertname: RootdiffTimeSetBack, eval_time: 9m}
       - alertname: RootdiffTimeSetBack
         eval_time: 30m
@@ -143,3 +144,9 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "The node's certificate or its CA expires within 21 days."}
+      - {alertname: RootdiffStandbyLagging, eval_time: 9m}
+      - alertname: RootdiffStandbyLagging
+        eval_time: 2h
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The standby site is 1m 30s behind. The loss of the primary site would lose those writes."}

@@ -74,6 +74,67 @@ of the path is the next thing to try.
 
 ## Limits
 
-- A consumer on a machine whose CPU is saturated reads its pages late, takes that for congestion, and slows down.
+- A consumer that [lacks CPU](#a-consumer-that-lacks-cpu) tolerates a longer queue on its link.
 - The least in flight is about 128 KiB per client, before compression. Thousands of clients behind one link still queue.
 - Consumers on HTTP or plain gRPC have one connection each, and only TCP's control. So have Go clients of 0.1.0.
+
+## Slow nodes
+
+On machines with 5 to 50% of steal time, the load machines received 85 to 130 MB/s of their 250 during a fleet's hour. Most nodes had idle cores and no request queued, while one or two had 20 to 50.
+
+**Pages are delivered in order, so the slowest replica sets the pace.** Choosing the node with the fewest unanswered pages gives a slow one as many as any other.
+`experiments/slow-replica` reads 1.6 million records from three nodes, one of which runs for 10 ms after each pause. Seconds, on 4 shared cores:
+
+| Choice of the replica | No pause | Pauses of 40 ms |
+|---|--:|--:|
+| Fewest unanswered pages | 0.59–0.85 | 0.97–1.39 |
+| Those pages times a moving average of the latency | 0.52–0.55 | 1.07–1.34 |
+| **The fewest, among the nodes whose recent peak latency is within twice the best one's** | 0.53–0.58 | 0.72–0.77 |
+
+The average failed because a paused node answers half of its pages at once, and because a fast node's six pages run in parallel and so cost no more than one. A peak now counts for 32 times its own duration, so trying a slow node again costs about 3% at any scale.
+
+**The window grew by 15 ms per round trip**, which is 5% when a page waits 300 ms at its node. In the model of `TestBulkWindowsFillALinkAndKeepItsQueueShort`, the share of the link that was used:
+
+| Rule | Pages wait 300 ms at the node | 40% of the pages report a pause of 60 ms | Longest queue with 22 clients, ms |
+|---|--:|--:|--:|
+| Before | 0.10, of a link three times as fast | 0.25 | 21 |
+| Grow by a quarter below 4 ms of delay | 0.18 | 0.97 | 21 |
+| The same on the least of the last four delays, as in LEDBAT | 0.22 | 1.00 | 54 |
+| That filter, and a quarter below 10 ms | 0.99 | 1.00 | 57 |
+| **A quarter below 10 ms, without a filter** | 1.00 | 0.98 | 21 |
+
+A client's own two pages already queue for 8 ms, hence the higher threshold. The price: under random pauses the clients' shares differ up to ninefold.
+A filter over only the pages in flight kept the queue short, but starved the clients with small windows.
+
+## A consumer that lacks CPU
+
+At full size, load machines with a third of their CPU took [4 to over 17 times](where-the-time-goes.md#what-it-shows-1) the median for a fleet's hour, with cores idle. A page that waits for its own process looked like one that waits
+in the link's queue, so the window fell to its minimum, and the rate to 128 KiB per round trip.
+
+`experiments/slow-replica/pause_consumer.sh` reads 1.6 million records on one core, and stops the consumer for two thirds of the time, at random. Seconds, in three runs each:
+
+| Round trip | The consumer | Before | After |
+|---|---|--:|--:|
+| 20 ms | Runs throughout | 1.3–2.5 | 1.1–1.5 |
+| 20 ms | Pauses of 20 ms | 8.1–21.4 | **3.3–4.1** |
+| 20 ms | Pauses of 60 ms | 7.8–13.5 | **1.9–3.8** |
+| 20 ms | Beside two busy processes | 2.9–3.3 | 2.7–3.5 |
+| Loopback | Runs throughout | 1.2–1.7 | 1.0–1.3 |
+| Loopback | Pauses of 20 ms | 4.9–5.8 | 4.5–5.0 |
+
+The first attempt, on loopback, hardly reproduced it: without a round trip even the smallest window keeps one core busy. Busy processes did not either, probably because the kernel runs a waking thread within milliseconds.
+
+| Option | Verdict |
+|---|---|
+| The kernel's time of arrival | Not built. A virtual machine whose host has taken its CPU receives nothing meanwhile, and only Linux has it |
+| A higher target | Not built. Every client would queue more, and pauses have no bound |
+| A target that follows the delay's variance | Not built. Competing clients cause that variance themselves |
+| **Subtract how late a timer of 5 ms was while the page was in flight** | Built. It runs only while bulk pages are in flight, and yields once, so it also sees the wait for a Go processor |
+
+The price is that a process whose timers are always late by some lag sees only a part of a real queue, and lets it grow to 15 ms plus three lags. That follows from the formula, and was not measured.
+By the code, no timeout restarts the work of a paused client: silence is counted in ticks, and a page's share of the window expires without ending its request.
+
+## Zones
+
+With `Config.Zone` every range goes to the replica in that zone, however slow, unless it refuses or is down. A user who sets a zone pays for the other traffic, and one node still reads eight pages at once.
+The first page of a `Diff` to the current root stays with the leader, which alone can publish that root at once.

@@ -53,3 +53,20 @@ It took 0.60 s in one run, against 0.58–0.89 before and a target of 0.4, with 
 ## Rebuilding a node
 
 While a wiped node fetched a real-size shard under 9,400 writes/s, write p99 was 29 ms against 15 before, in one run. Transfers now share the [bounded write-back](fewer-copies.md#the-logs-fsync), and nothing else was changed for them.
+
+## Small shards, again
+
+On 32 threads `catch-up` took 8.7 and 9.6 s, with 23 cores in use. Of 220 CPU-s, the nodes spent 37 selecting keys and 24 on messages, and the consumers 23 decompressing, 18 on messages and 15 parsing and checking.
+A quarter of that workload, with 256 shards and 75 consumers on 4 shared cores, two runs each:
+
+| Change | Entries per key | Selection, CPU-s | Seconds |
+|---|--:|--:|--:|
+| Before | 3.3 | 4.8, 5.2 | 5.0 to 6.8 |
+| Rejected: a first page that holds the whole shard (`experiments/latency-patches/larger-first-page.patch`) | | 4.9 | 6.7, 7.0, against 5.8, 5.0 |
+| **A cached list of all changes between a diff's two edges** | 2.1 | 2.6, 2.5 | 6.9, 8.2, against 6.8, 6.2, beside a full test run |
+
+The larger page halves the requests, but two consumers share it only if all 390 keys are equal, and it passes through the bulk window.
+The list replaces the cached diff of two checkpoints. Its first version also served snapshots, and so read every deleted key after a mass delete.
+
+The last two runs on 32 threads met a host that withheld 700 CPU-s, and took 31 s, and 27 s without the bulk window. So the list's effect on the time is unknown, as is the reason for the idle cores.
+There the consumers spent three quarters of their CPU allocating in the sockets' readers, probably on fresh memory: a message below 64 KiB, as these pages are, is not recycled. That is the next thing to try.

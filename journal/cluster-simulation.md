@@ -36,8 +36,10 @@ What made runs of one seed differ, found by comparing traces of the draws:
 | A context cancels its children in the order of a map with pointer keys | Such keys all collide. Tables of 32,768 slots overflowed a counter, so the limit is 7,168 entries |
 
 Preemption in the cleaning of the timer heap was a wrong guess: its patch changed nothing measurable.
-**Replay is not yet exact.** The short test repeated on 20 of 20 seeds, but of two seeds with two minutes of power losses under the checker's load, one
-repeated all 8.4 million switches and one diverged. The cause is unknown.
+
+**The last known cause was the process ID.** Short tests repeated, but one of two long runs diverged, and later one of three. A trace of all 20 million draws with their callers
+was identical in five runs, with other values of `GOGC` and other directories, and differed in a new PID namespace. A group member's generated ID has the host name and the PID, so
+the number of its digits changed the size of messages. The overlay now makes both constant. Replay on another machine is not tested.
 
 ## Cost and coverage
 

@@ -89,8 +89,8 @@ It found no way to lose an acknowledged write. It did not run mixed-version clus
 
 ## Continuous integration
 
-`.ci/run` has three stages, so that no suite with a time bound runs beside one that saturates the CPU. On 16 or more cores the steps of the first stage run
-concurrently, and so do those of the last, which mostly wait. Fuzzing is bounded by executions, not by time.
+`.ci/run` has stages, so that no suite with a time bound runs beside one that saturates the CPU or the disk; see [intermittent-tests.md](intermittent-tests.md).
+Fuzzing is bounded by executions, not by time.
 
 The first full run hung in the planted bug `generation_reset`, which crashes most nodes. `Client.Close` had since been changed to flush for
 `Config.Timeout`, and the checker had set that to 30 minutes so that writes outlast outages. The writes now get that deadline from their context, and

@@ -24,4 +24,4 @@ A model test passed with 100 seeds. `TestDeletedValueLeavesEveryFile` searches t
 
 ## What remains
 
-The period and the cost under a short delay have [since changed](fewer-copies.md#erasure).
+The period and the cost under a short delay have [since changed](fewer-copies.md#erasure), and [again](disk-path.md#changes).

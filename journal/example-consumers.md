@@ -34,3 +34,14 @@ truncated event, throws and reconnects passed it, although that page never shows
 `MutationObserver`, which has no race, and requires "no data" with the killed node's URL. The real page passes and that mutant fails.
 
 The later change from `/no quorum/` to `/shard is unavailable/` follows the page's new wording and is equally strict.
+
+## A second trial of the display
+
+A model that used the page in Chromium found eight faults (model-labelled), each of which now has a test.
+
+| Fault | Fix |
+|---|---|
+| Fixed column widths cut `customs-held` and `D-10` beside half-empty columns | A grid whose columns follow their content. Only the destination gives way |
+| A scan was appended to typed text | Characters that follow a pause at a scanner's speed, and end with Enter or Tab, replace the field |
+| A bad token or address got advice on CORS | The package names the character or the URL |
+| "0 parcels" before any data; lost focus; the exact ID on page 26; a split pager and IDs of 11 px on a tablet; February 30; a blank table without a match | One small change each |

@@ -1,6 +1,6 @@
 # Pushes that cost per change
 
-This replaces the mechanism of [pushed diffs](pushed-diffs.md). Times are µs of CPU per write unless stated.
+This replaces the mechanism of [pushed diffs](pushed-diffs.md), and [a later entry](push-overload.md) changes when a subscription ends. Times are µs of CPU per write unless stated.
 
 ## Problem
 

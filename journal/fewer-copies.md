@@ -111,7 +111,7 @@ My guess was the bounded write-back, and lifting it for a backlog changed nothin
 The disk wrote 335–707 MB/s, at 5–17 ms per write and 160–440 discards a second. So a node completed 39 flushes a second where it needs 100, its memtables grew to 3.5 GB, and back-pressure held every shard at its least rate. Merges queued for their slots in the same way.
 
 A flush now holds one of the 8 slots only while it encodes, and 64 may wait for the disk. Behind a backlog each file queues 1 MiB. Merges have twice the slots, and an overdue erasure no longer yields.
-**The effect on that workload has not been measured**, only the overlap of the syncs in a test.
+**The effect on that workload had not been measured**, and [was harmful](disk-path.md).
 
 At 750,000 writes/s with erasure, the log and history write 1.2 GB/s, over half of this disk's time, and discarding 0.7 GB/s takes another 40%. So that target is at the disk's roofline. Fewer and larger files would help most: one file for the flushes of several stores, or a larger budget for memtables.
 

@@ -63,7 +63,7 @@ CPU is the nearer limit. Each value is written to the log and to a segment, comp
 
 ### Targets
 
-Each workload ran three times unless stated, with [`scripts/compare.sh`](../docs/benchmarks.md#comparing-systems), whose section links to how the baseline's and etcd's
+Each workload ran three times unless stated, with [`scripts/compare.sh`](../benchmarks/README.md#comparing-systems), whose section links to how the baseline's and etcd's
 runs differ. The flags were `--duration 15s`
 for `quiet` and `hot-shard`, `--history-multiple 0` for `catch-up` and `--duration 30s` for `storm`. The baseline's unmarked runs alternated with rootdiff's.
 **All unmarked series were contended**, except four runs of `quiet`. So were those marked ¶, where only `peak` alternated with the baseline.

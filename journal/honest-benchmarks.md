@@ -128,3 +128,10 @@ Rounds of `8e7ec58` alternated with rounds of `a036dc3` and Valkey.
   Its 48 servers shared one disk, which probably makes rewrites worse than on separate machines. It also had a quarter of the records and no doorbells, and its files grew without bound.
 
 Not measured: Valkey's ceiling without rewrites, sustained runs of Valkey or of `a036dc3`, the rate that spread displays pass, and real root counts at full size.
+
+## Dense roots and a long history
+
+A real hour's density of roots changed little at a quarter of the size: 0.20–0.24 s, against 0.18–0.23 s with few roots
+(`8e7ec58`, `real-size --shards 1 --scale 0.25 --duration 6s --settle-timeout 3s --steps one-shard`).
+
+With `--hours 28` on one node of 8 cores (`46be621`), diffs took 1.7–2.3 µs of CPU per key, and history 119 bytes per write. RSS was **3.7 GiB**, against a target of 2.5.

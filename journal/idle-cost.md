@@ -64,3 +64,11 @@ restore has begun, and keeps a machine that is ahead of its log. 2,000 schedules
 
 `bench large-cluster` on one machine still failed at this point. While the 3,000 consumers started, 457 changed relay, the run queue
 exceeded 1,000, and topology requests timed out. Its largest idle node had 464 MB; I did not identify that node.
+
+## The largest idle node, later
+
+The largest of 1,000 idle nodes grew from 55 MB in `8e7ec58` to 72 MB. The resident part of the executable had grown from 27 to 33 MB, with its size from 47 to 62 MB. The rest was gRPC's default buffer pool,
+which has no size between 32 KiB and 1 MiB: messages without a generated encoder still used it, and it was two thirds of the heap of the largest of 300 nodes. They now use the pool with powers of two.
+
+One run of `large-cluster` on `981f0266` then had **56 MB, against a target of 50**, and 5.1 idle cores. It passed with an apply p99 of 134 ms, 639 while the zone was lost, and at most 16,211 descriptors ([scale-1](bugs/scale-1-two-connections-per-shard.md)).
+A typical node has about 44 MB, of which 33 are pages of the executable that all nodes share. A separate binary for the test tools and the sinks would reduce those.

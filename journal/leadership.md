@@ -64,6 +64,7 @@ Idle CPU in ms per second and node, for two clusters of three nodes that ran sid
   elected it (12 of 12 streams). So the flag of a commit failure stays, but a failed link check of the leader overrides it.
 - **A probe adds round trips,** which a leader that runs 20 ms of every 520 may not have. That test first failed in 17 streams. Judging a candidate by the last heartbeat's state, instead of by a reply
   that arrives during the probe, gave 9; a heartbeat directly after each pause gave 1. The step-down variant has both changes.
+- **Returning only to an unimpaired voter** kept restarted nodes from leading on [hosts that all pause](bugs/ci-cluster-step-on-a-slow-machine.md).
 - **The order of successors matters.** Trying the preferred one first ended a series of failures at the least preferred. Equally impaired voters are now tried in reverse.
 
 ## Still open
@@ -78,3 +79,4 @@ Idle CPU in ms per second and node, for two clusters of three nodes that ran sid
 
 Elections became package `multiraft/election` first, without a change of behaviour: four streams of the transfer tests logged identical times before and after.
 `multiraft.replica` had 63 fields and 193 methods at 8e7ec58, and has 49 and 158 after this and the splits of recovery and membership. This work removed 16 of the methods.
+Later work, such as [the fast path](raft-fast-path.md), raised them to 60, counting those of embedded structs, and 209.

@@ -8,7 +8,7 @@ Its writers compared gets, proofs, a final scan and a follower's copy with a map
 | Finding | Outcome |
 |---|---|
 | A member's poll with rewound cursors got `caught_up` without the changes | [Fixed](bugs/limit-1-poll-ignores-rewound-cursors.md). Random polls missed it, since every shard had had a batch. Reading the code suggested it |
-| After a lost first poll, shards wait for a generated member | [Open](bugs/limit-2-lost-first-poll-of-a-generated-member.md) |
+| After a lost first poll, shards wait for a generated member | [Fixed](bugs/limit-2-lost-first-poll-of-a-generated-member.md) |
 | `token set --byte-rate 0.4` removed the limit, and a size of 8 EiB or more overflowed | Fixed: every size flag refuses both |
 | `GODEBUG=cpu.sha=off` does not reach `batchhash`, which reads CPUID itself | Left: `cpu.avx2=off` disables its SHA instructions |
 | With `--memory-limit` at 96 or 128 MiB, the resident size peaked at 210 to 336 MiB. At 256 MiB it reached 366, and at 512 MiB 545 | Left: the limit is soft |

@@ -23,7 +23,7 @@ Between polls the follow requests no page and merges its pushes, so the consumer
 
 ## Limits
 
-A poll carries every shard's cursor: 56 KB for 512 shards. A display of a prefix on every shard is cheaper on a stream, and the examples keep theirs.
+A poll carries every shard's cursor: 56 KB for 512 shards. A [continuation](language-clients.md) has since removed that cost.
 
 ## What failed
 

@@ -535,6 +535,70 @@ On `a0405a8` the seed then passed, with the same first five faults and two more;
 
 Four verdicts on one resource still give 128 s, which the manual documents and the checker's 60 s reject. A limit of 32 s would end that conflict, but would give a node that is slow only with work its leaderships back every 36 s instead of every 5 minutes. Neither was changed.
 
+## Tenth check, through every interface
+
+An AI model that wrote none of the product ran this on real processes and four cores of a busy machine, from `2322dd9a` to `d0491bb2`. It says nothing about latency or full size. **No acknowledged write was lost outside a lost site's lag, and no diff was wrong.**
+
+Six writers and seven followers recorded every result, one per interface, beside two PostgreSQL sinks, on two sites of three nodes. After each complete diff a copy had to equal the acknowledged writes up to that position, and each old value the copy.
+The faults were kills of a node, a zone and all nodes, a pause, a partition, an old and an empty disk, a cut link, a switchover, a crash of PostgreSQL, and at last the loss of a site. After that loss, copies were compared with their old values and the final export only.
+
+| Promise | How checked | Result |
+|---|---|---|
+| Every verdict of the checker | With hooks and release limits; once more with `--sites` | Hold |
+| Writes are durable and in order, and a read sees them | That record: Go, gRPC, HTTP, command line, Python, TypeScript; about 200,000 writes a run | Holds |
+| Diffs are exact, positions rise, and a position has one root | The same; about 29,000 diffs a run | Holds |
+| A switchover loses nothing, and a lost site only its lag; standby-only cursors survive | The same, allowing 2 s of lag | Holds |
+| The sink's table equals the store | The same, with a killed and a paused sink | Holds |
+| The sink's fixes, tlang-1 to 6 | Each symptom, and variants | Hold, but `ASSERT` [blocked a shard](bugs/tlang-5-trigger-blocks-a-shard.md): fixed. `--force` with a forbidden prefix still empties the table |
+| An asynchronous write has one true outcome, and applies in order | 12 goroutines per client with reused buffers, cancellations, `Flush` and a concurrent `Close`, under faults; 860,000 writes | Holds |
+| Crowded pushes are exact, and converge in 2 s | 300 clients on 4 shards, with filters and slow handlers, under faults and general stalls; 364,000 diffs | Holds; 0.34 and 0.41 s |
+| Reads come from the client's zone | Packet counters; the zone is cut off, paused and killed | Holds, with gaps of up to 2.3 s. Reads return only when the fallback subscription expires, after up to a minute |
+| A light token keeps its latency | Beside one and four flooding clients | Holds: a median of 8.4 and 9.4 ms, against 9.9 alone |
+| A flooding token is only slowed | The same | **Fails** with four clients: [fair-1](bugs/fair-1-bulk-writes-time-out.md) |
+| A token's rate limit holds, and refused writes never apply | Go across a kill; HTTP on all nodes | Holds |
+| Slow merges limit writes only in a majority, and starve no shard | A build with a backlog limit of 24 MiB and merges of 3 MB/s, at 12 MB/s | Holds: 12.0 MB/s with one slow node; 1.8 to 3.4 with two, and a backlog near 50 MiB. The floor was not told apart from the minimum rate, and a minority's mandatory limit was not reached |
+| An expiry deletes exactly the due records | Rules over HTTP and Go; 25 values that must stay; rewrites of due records; one wrong clock, and jumps of all; the rate | Holds |
+| A seek replays exactly the later changes | HTTP and Go, with kills of all nodes; refusals and rights | Holds |
+| A second has one state, with the writes before it; `history` has the right times | 5,600 reads, while single clocks jumped and nodes restarted | Holds. After all clocks went back by 30 s, the repeated seconds had other states, which the manual excludes |
+| A deleted value leaves the files in time | A search of all files for random values | Holds under load. **Up to 1.6 s late** on idle shards: [erase-1](bugs/erase-1-idle-shard-erases-late.md) |
+| A group that changes `StandbyOnly` is exact or refused | All 16 sequences around a cut and a loss, fenced and exclusive; a removal of the group or of the site in the cut | Holds |
+| An exclusive shard has one holder | A hung member across a recovery; a delayed departure | The departure **failed**, despite lease-2's fix, when the delay came before its node had learned the process. `run_id` fixed that: 8 of 8 trials pass, twice |
+| A stopping node answers accepted writes | SIGTERM while all syncs block for 2 s | Holds |
+| bulk-1, bulk-2, slot-1, plane-3 to 5, site-2, site-3 | Each symptom, and variants | Hold |
+
+Backups, upgrades, credentials' renewal and revocation, and full size were not part of this check.
+
+Two of its failures were its own. A write that was unanswered at the loss of a site can apply there and again after the recovery, so a follower of the lost site sees it before its acknowledged position. And a member needs a few seconds to get its shards after a restart of all nodes.
+
+### Three failures on overloaded cores
+
+All three seeds of [the data plane's second test](data-plane-retest.md) lacked CPU.
+
+| Seed | Rerun | Cause |
+|---|---|---|
+| 770103 | Passed on four cores. Its failure recurred with another seed on two | In the saved history, diffs took up to 11 s, against a retention of 8 s. The held consumer's first diff was refused, as a diff that outlasts its root must be |
+| 770104 | Failed beside a build, in a drain like 770105's | In the saved history, diffs took 7 to 11 s. A reconciliation has 5 s, so none finished |
+| 770105 | Failed beside a build, and twice with only `remove_node` on two cores | See below |
+
+A new replica replays the change sets after its peer's runs. With `-small-limits` a page has 4 KiB, so a timed build counted 73 to 184 sequential queries for 2 to 5 MB. Each took 50 to 80 ms on the overloaded cores, and was followed by a yield of 90 to 180 ms.
+A shard so took 21 to 32 s, four at a time, and the drain exceeded the checker's 60 s. With the release's pages of 2 MiB, the same run on the same two cores drained in 12 s, and passed.
+The yield counts a query's wait as work, which about doubles that time. It was left unchanged.
+
+## Eleventh check, after the last fix
+
+Another AI model repeated the tenth check on `d3626ec9` with seed 918273, in two halves on four cores each. All 25 scenarios passed, apart from the known [fair-1](bugs/fair-1-bulk-writes-time-out.md). Idle shards now erase in time.
+Both runs of the checker passed, with nine kinds of fault on one site, and only `clock_jump` and `lost_site` on two. Every verdict that the guarantees name held.
+
+[push-2](bugs/push-2-compressed-join-out-of-key-order.md) was tested on three nodes and one shard. Go followers on a second address, with shuffled and overlapping prefixes, restarted together while nodes and followers paused.
+Each batch's key order and each copy were checked. The test first passed **without the fix**, because [a real node never compresses a push](bugs/push-3-pushes-are-never-compressed.md). The last three runs below therefore used a build that does.
+
+| Build | Writes | Compressed pushes | Pushes that met push-2's condition | Result |
+|---|--:|--:|--:|---|
+| `d3626ec9` | 113,000 | Not counted | Not counted | Ordered and exact |
+| Compressing, without the fix | 87,000 | 1,309 | 46 | **57 batches out of order, and 22 wrong states** |
+| Compressing, with the fix | 87,000 | 1,292 | 49 | Ordered and exact |
+| The same, at a higher rate | 315,000 | 1,979 | 72 | Ordered and exact |
+
 ## Not covered
 
 Independent faults that overlap on one machine, failed syncs, the gateway's gRPC streams beyond their disconnection, and idempotency keys older than a run.

@@ -19,7 +19,8 @@ A forced group has a higher term. A returning majority would adopt that term, wi
 | **An epoch in every peer call, and a list of surviving disks** | Chosen. Two interceptors cover Raft, snapshots, feeds, history and placement, and no code on the data path knows of it |
 
 A node that refuses a call for its epoch exchanges fences with the caller. A silent member therefore adopts the fence when it returns, and a lost one exits. Fences only grow: two concurrent commands with
-different lists merge into a third epoch, in which both fail and can be repeated. A node ignores the fence of a node that it has lost, so if both sides of a partition were recovered, neither stops the other.
+different lists merge into a third epoch, in which both fail and can be repeated. A node ignores the fence of a node that it has lost, so if both sides of a partition were recovered, neither stops the other,
+except that [the removal of a standby site yields to a failover](bugs/site-3-removed-standby-cannot-fence.md).
 
 ## Which groups are lost
 
@@ -72,7 +73,6 @@ The force replays each shard's unflushed log, so it takes longer on large, busy 
 ## What remains
 
 - No protocol can stop a lost node that only its own clients reach.
-- If the metadata group is forced, its leases go back with it. A paused holder of a lost exclusive lease can then apply one batch beside its successor.
+- If the metadata group is forced, an exclusive group whose members do not all survive [needs an operator](bugs/site-5-lost-lease-has-two-holders.md).
 - A forced shard has one voter until as many nodes as replicas are current. A second survivor is only a learner meanwhile.
 - If the best replica lacks old history, that history is given up even if another survivor has a part of it.
-- A standby site adds learners to the candidates and a site to the lost nodes. Neither changes the fence or the force.

@@ -202,3 +202,39 @@ Electing the replica with the least to replay was not built either. In the timel
 - The work is up to 12 s of a node's writes. With many real-size replicas at a low rate each write costs more, since few share a node, and a cold start reads 200–400 MB per leader. 64 such replicas were not measured,
   since no machine had the disk for them; at 1.3 GB/s their 21 leaders would need 3–6 s after a reboot. A shorter checkpoint period would cut that in proportion, at the writes' expense.
 - After a power loss each shard waits until the slowest of its nodes has read its log.
+
+## Small shards in a storm
+
+`experiments/restart-trace` records each phase of `storm`. A tenth of it at 30,000 writes/s, on 3 nodes and 4 shared cores, one run each, in seconds from the start:
+
+| Cumulative change | Logs read | Elected | Last leader current | Last follower | `restoreTree`, CPU-s |
+|---|--:|--:|--:|--:|--:|
+| Before | 1.3 | 1.75 | 5.95 | 9.85 | 9.5 |
+| Not kept: two replays per node, without parallel reads | 0.7 | 0.8 | 4.9 | | |
+| A checkpoint for small trees; replays yield; fewer preloads | 0.8 | 1.15 | 1.95 | 4.4 | 2.4 |
+| Preferred leaders replay first | 0.95 | 1.35 | 1.95 | 5.3 | |
+
+- **A restart replayed the whole load.** A tree of 39,000 keys reached no rule for a checkpoint within two minutes. It now gets one after 20 to 40 s, if the changes reach half of its keys. The period keeps that off the disk at higher rates.
+- **Replays starved the control path.** Fifteen goroutines each held a processor for 10 ms, and every read of the log and every vote waited for all of them. They now yield every few milliseconds. Limiting their number works too, but would leave a cold disk's queue empty.
+- **The node that starts first wins most elections**, 34 of 52 in one run. The others now replay their preferred shards first, and take those over.
+- **The benchmark hid the doorbells.** It read them only after every node had passed `/readyz`, which waits for followers and health. It now times both at once, so earlier figures are upper bounds.
+
+**Wrong guess: more frequent checkpoints keep helping.** Loading the leaves costs half as much as replaying, and the log's entries touch nearly all of them. One store in `BenchmarkSmallRestart`, before the new rule:
+
+| Flushes per checkpoint | 16 | 8.9 | 4.2 | 2.2 |
+|---|--:|--:|--:|--:|
+| Opening; the log's 6 s, ms of CPU | 37; 9 | 36; 14 | 23; 17 | 14; 23 |
+| Disk bytes per write | 389 | 407 | 437 | 473 |
+
+At full scale on 32 threads, with 300,000 writes/s, before the last change:
+
+| | Logs read | Last leader current | Every consumer's doorbells | Every consumer current |
+|---|--:|--:|--:|--:|
+| Before, on a contended host | 0.95 | 3.65 | 4.2 | 39.6 |
+| After | 0.85 | 2.45 | **3.25** | 14.1 |
+
+The log comes from the disk, since it is written directly. The leaders need about 26 CPU-s, and the nodes had used 49 by then, beside 6 cores of clients that reconnect. Why doorbells follow up to 0.8 s later was not traced.
+With real-size shards, 64 of them on 15 machines, the latest roots took 2.1 s, in one run.
+
+With all changes, two runs on a host that withheld 178 and 1,214 CPU-s had the last leader current after 2.35 and 3.65 s, doorbells after **3.5 and 5.3 s**, and every consumer current after **18.5 and 22.8 s**.
+Write p99 was 500 and 3,604 ms meanwhile, against about 240 before. So the replay order has no measured gain. One real-size shard at 9,400 writes/s took 0.7 s and, on a slower host, **4.0 s**, which was not traced.

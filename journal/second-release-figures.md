@@ -9,12 +9,12 @@ This page has the figures from one machine, and [Scaling](#scaling) those from m
 
 Unless stated, the machines were virtual, with 32 AMD EPYC vCPUs and 128 GiB, and ran the load as well as the nodes on the same cores, on default settings. Their hosts had other tenants, which changes
 latencies severalfold: a run is **contended** if its vCPUs waited over 100 s for the host's. "0.1.0" is that release's nodes and client under the current workloads, and the baseline is commit `a7d7017` under
-[its own](../docs/benchmarks.md#comparing-systems). Latencies are in milliseconds, and a list is in the order of the runs. No run found a wrong answer. `scripts/plot_figures.py` draws the plots from the data beside them.
+[its own](../benchmarks/README.md#comparing-systems). Latencies are in milliseconds, and a list is in the order of the runs. No run found a wrong answer. `scripts/plot_figures.py` draws the plots from the data beside them.
 
 ### The latest commit
 
 The tables in the other sections were measured on commit `46be621` or shortly before it, which they call "current". These runs alternated that commit with the latest code, three times each on one machine.
-The third run of the latest code was contended, as were the first and third of `46be621`. [The bulk commands](../docs/import-export.md#speed) with an undo file take about 3 to 4 times as long as on `46be621`.
+The third run of the latest code was contended, as were the first and third of `46be621`. [The bulk commands](import.md#times-of-8e7ec58) with an undo file take about 3 to 4 times as long as on `46be621`.
 
 | Workload | Measure | Latest | `46be621` |
 |---|---|--:|--:|
@@ -115,7 +115,7 @@ After a single hour the retained bytes depend on when tree nodes were last compa
 
 #### Log replay
 
-[Log replay](../docs/benchmarks.md#log-replay) of the same writes took:
+[Log replay](../benchmarks/README.md#log-replay) of the same writes took:
 
 | Log | 1 hour | 6 hours | 23 hours | 1 hour; 6 hours with Zipf keys |
 |---|--:|--:|--:|--:|

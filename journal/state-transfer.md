@@ -72,6 +72,25 @@ When it was killed halfway, the two attempts received 119 MB together.
 **Repairs in the full-size run** were not caused by its 30 s outage, as I had assumed. They began 7 minutes earlier. When most writers had finished the bulk load the mean rate fell, the last shards counted as hot,
 and placement moved nine replicas to nodes with too little space for two copies. The mean against which replicas are balanced now falls over minutes.
 
+## Thirteen replicas on four cores
+
+[A wiped node](cluster-slice.md#an-eighth-of-the-full-size) took 66 s to vote, against a target of 20. I expected a limit or a wait, and found none: a node receives 16 snapshots at once, and the records are not paced.
+
+**It is the receiver's CPU.** One real-size shard with TLS took 21.5 s on 4 cores that three nodes and the load shared, in one run. The receiver used 0.63 cores in a profile of 8 s, so about 12 CPU-s in all, against 8 measured earlier.
+Thirteen shards are 100 to 160 CPU-s. That is 26 to 39 s on four idle cores, and 45 to 70 s beside the live writes and a user-space tunnel. Their 4.7 GB also take 19 s at 250 MB/s.
+
+| Part of the receiver's CPU | Share |
+|---|--:|
+| Compressing and writing the values | 24% |
+| Decompressing the pages | 19% |
+| Building the tree | 18% |
+| Hashing the values | 6% |
+
+No part gives a factor of three, so nothing was changed. The target needs about 8 free cores, or a rebuild that is spread over the zone's other nodes.
+
+**The history stopped at the reserve.** Those file systems report 252 GB, so the reserve has its maximum of 4 GiB. A copy stops below twice that plus the largest shard's live data, which leaves about 14 of their 24 GB.
+A rebuilt replica took 1.0 GB, and its loaded state stays until the copy is complete. A lower threshold would leave the node in the state in which it releases log entries, so it was kept.
+
 ## Partial history
 
 A replica that lacks old roots cannot tell them from expired ones, so it answers `unavailable`. That is done in the store, where no reader can forget it. The marker is an empty file

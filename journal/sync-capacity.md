@@ -49,3 +49,29 @@ The second finished with exact copies and an apply p99 of 12.5 s. They had 33,00
    The cause at 400,000/s was not traced. A write puts about 1 KB on the disk. This one took 2.0–2.4 GB/s with direct I/O, but 0.3 GB/s through a fresh page cache, and stayed 78% busy after the load, probably with discards.
 2. **Fixed costs.** Between 300,000 and 790,000/s a further write costs the nodes 14 µs, and 7.8 cores do not depend on the rate: messages, doorbells, pushes and publish points. A send takes 10 µs [in the kernel](frames.md), so only fewer messages help.
 3. **The load.** It takes 12 µs per write at 800,000/s, against a budget of 7. With bursts of half the rate, 1,000,000/s leaves about 25 µs for both sides, which now take 36.
+
+## After the work on the disk path, the heap and the load
+
+`36123c98` alternated with `8e7ec58` on a quiet host, with seeds 9201 to 9203. The host wait was 12, 1 and 2 s for the release, and 15, 4 and 4 s for this commit, whose rounds included the further loads.
+
+| Load | Commit | Passed | Write p99 | Apply p99 | Nodes' µs per write | Load's µs |
+|---|---|--:|---|---|---|---|
+| 300,000/s | `8e7ec58` | 0/3 | 442, 745, 434 | 1,507, 1,409, 1,024 | 64, 59, 59 | 29, 27, 27 |
+| 300,000/s | `36123c98` | 3/3 | 270, 168, 141 | 655, 483, 422 | 45, 45, 44 | 27, 26, 27 |
+| 500,000/s | The same | 1/1 | 283 | 713 | 31 | 16 |
+| 600,000/s | The same | 0/1 | 2,327 | 9,568 | 28 | 13 |
+| 750,000/s on a tmpfs | The same | 1/1 | 231 | 688 | 28 | 12 |
+| 300,000/s sustained | The same | 0/1 | 238 | 1,327 | 46 | 24 |
+| `quiet` | Both | 3/3 each | 4.5, 4.3, 4.2 before; 3.7, 3.4, 3.6 now | | | |
+
+Capacity for a minute rose from under 400,000/s to 500,000/s, where the [disk's roofline](disk-path.md) predicts it. Above 300,000/s the load now sends larger bursts, which are cheaper to serve, so not all of that is the product's gain.
+**At 300,000/s the write p99 is higher than that of `a876e1e8`**, 141–270 ms against 78–114, on other hosts and not in alternation. In other runs the first 10 s decided it, while the merges of the initial load still ran.
+The sustained run delivered its rate and missed only the bound of its worst shard or class; which one was not recorded. `8e7ec58` [passed two of three](honest-benchmarks.md) such runs at 200,000/s, a rate that this commit has not run.
+
+## Sustained, traced
+
+`d188e7d4` ran `peak --sustained --rate 300000 --seed 4101` once under `experiments/disk-trace`, with 51 s of host wait, and **passed**, so the failure above was not reproduced and no change was made for it.
+Write p99 was 240. Apply p99 was 442 for billing and the indexers, 487 for the displays, 504 for customs and the sinks, and 582 on the worst shard. After the start no push ended and no bulk page was read.
+
+The disk decided the latency. From the first expiry on it alternated between about 450 MB/s, with log syncs of 17–24 ms and 10 to 13 idle cores, and about 780 MB/s, with syncs of 3–9 ms.
+Merges fell behind: 186 stores of the sampled node waited for one on average, and the files grew from 25 to 36 GB. So this rate is at [that disk's roofline](disk-path.md), and a longer run or a slower host may fail.

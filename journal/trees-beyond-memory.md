@@ -213,4 +213,67 @@ From the device a write now takes 30 and 57 µs of elapsed time. Blocks exceed m
   They also need a second descriptor per file, and a path beside the filesystem interface, which the simulation and the health monitor use.
 - **Starting the reads when the entry is appended** saves no CPU, and adds a second decoding and descent, about 1 µs. It would hide the wait of an entry's batch, measured as 0.3–1.1 ms, in a commit of 20 ms.
   That matters only if one shard's entries follow each other faster than the device answers.
-- A cluster has not run at this budget with a cold page cache.
+
+## Shards of 20 million records
+
+Ten billion records in 512 shards are 20 million each, at 586 writes/s, and 1,953 at peaks. One such shard ran on 3 nodes with 60 consumers, on 32 vCPUs that waited under 3 s for their host. Each cell is one run of 14 to 16 s.
+With `--cache-size 128MiB --memory-limit 1108MiB` the trees get 320 MB, or 16 bytes per record. With `--memory-limit 7GiB` they fit.
+
+```sh
+experiments/large-shards/measure.py rootdiff bench real-size --shards 1 --records 20000000 --hours 0 --steps steady,capacity,snapshot \
+    --capacity-rates 1950,30000,1951,10001 --duration 14s --consumers 60 --rate 586 --serve-flag=...
+```
+
+**The leaves came from the page cache** unless the row says "evicted": the load read 30 bytes from the device per write and replica. In the other rows the script evicts all of the nodes' files five times a second, so values come from the device too.
+The runs at 16 bytes (`981f0266`) and in memory (`fbf44c23`) were on two machines. The latter had aged by an hour of 10.8 million writes, and its `cold` step had emptied the cache before these rows, so they include 0.3–0.5 device reads of values.
+
+| | 16 bytes per record | In memory |
+|---|--:|--:|
+| Trees and memtables, MB; largest RSS, MiB | 320–336; 1,139 | 2,094; 4,286 |
+| Load in random order: s; µs per write on all three nodes | 321; 70 | 122; 30 |
+| Uniform updates at full speed: writes/s; µs | 62,000; 68 (another run, 30 s of host wait) | 148,000–226,000; 27–33 |
+| The same: bytes requested from files per write and replica | 5,700 | 1,000–2,100 |
+| 586/s: cores of all three; write p99; apply p99, ms | 1.19; 5; 30 | 1.09; 6; 33 |
+| 1,950/s: the same | 1.51; 6; 31 | 1.46; 8; 49 |
+| 30,000/s: the same | 3.09; 70; 225 | Not comparable: it followed an eviction |
+| 1,950/s, evicted: the same | 1.97; 11; 52 | 1.58; 6; 53 |
+| Device reads; KB per write and replica | 1.55; 17 | 0.66; 4.6 |
+| 10,000/s, evicted: cores; write p99; apply p99, ms | 2.57; 59; **6,685** | Not run |
+| Device reads; KB per write and replica | 1.39; 16 | |
+| Snapshot of 20 million keys, evicted | 4.4 s | Not run |
+| Catch-up on 8.3 million keys; evicted | Not run | 2.3 s; 3.9 s |
+
+No run found a wrong diff. The run in memory reached its timeout before the final check of its diffs, and so did a first run at 16 bytes, whose load took three times as long as I had allowed.
+
+- **At production's rates the bound of 1 s holds by a factor of 19**, also from the device.
+- **The target of 10 µs more per write and replica is missed:** 13 from the page cache, and 68 from the device at 1,950/s. The latter is three times the figure of `BenchmarkApply`.
+  A device read averaged 11 KB instead of 4, probably because of the read-ahead of 128 KiB, whose pages the script evicts before their use. A page cache that is merely small would keep them longer.
+- **Old values fail before the trees do.** At 10,000/s only billing, which asks for them, was late: the other classes' apply p99 was at most 240 ms. With the trees in memory, 30,000/s after an eviction had 5.5 s.
+  I suspect that a diff reads them from the device one after the other, and did not trace it.
+
+### The next target, extrapolated
+
+**This is an extrapolation from one shard on an idle machine.** The target is 10 billion records, 300,000 writes/s with peaks of a million, and 20 full copies, on 24 nodes of 16 cores and 64 GiB. A node then has 64 replicas and 1.25 billion records.
+The formulas are those of [the manual](../docs/operations.md#sizing), with 23 to 68 µs more per write and replica for leaves on the device.
+
+| Per node | 300,000/s | 1,000,000/s |
+|---|--:|--:|
+| Cores; with the factor for a lost zone | 3.7–5.4; 6–8 | 8–13; **12–20** |
+| Memory limit at 16 bytes; with whole trees | 26 GiB; 162 GiB | The same |
+| Random reads a second, at 1.5 per write and replica | 56,000 | 190,000 |
+| Disk reads at 4 KiB each; as measured, MB/s | 230; 600 | 770; 2,000 |
+| Disk writes; network out, MB/s | 70; 125 | 230; 410 |
+| Disk, for a day at the mean rate | 1.4 TB | |
+
+The remaining 38 GiB of page cache hold at most half of the leaves. So the mean rate fits with local NVMe disks, and the peak has no margin for a lost zone. The load alone takes 70 µs per record, or half an hour of all 384 cores.
+Three things are not shown: 30,000 consumers, [whose only run failed](push-overload.md#30000-consumers); a hot shard with old values; and 64 replicas that share one device.
+
+### Where the manual's coefficients for cores and network come from
+
+| Coefficient | Measured |
+|---|---|
+| 2 cores per node | 1.6 on [one machine](sync-capacity.md#what-stands-in-the-way), and 1.75 by the two rates of [the slice](cluster-slice.md#32-real-size-shards). [Nodes of 4 cores](where-the-time-goes.md) took 0.66 in all |
+| 10 µs per write and replica | 27–33 µs per update without consumers, above. A further write cost the slice 29 µs, and small shards 14 |
+| 2 µs per write and copy | [Fan-out](push-overload.md) takes 3 cores for `peak`'s six copies at 300,000/s |
+| `l`, 190 and 280 bytes | [The log](disk-path.md) of JSON values, and [that of random ones](storage-costs.md#the-coefficients-of-the-sizing-formulas) |
+| 310 bytes per write and copy | Those six copies took 1,850 bytes between hosts |

@@ -56,3 +56,119 @@ and writing each record twice at 170 B takes 25 s at the 575 MB/s that the disks
 - The timeout was sized from the earlier run, with too little margin for smaller machines. The next run should put `steady` first, or run it apart from the catch-up.
 - A second attempt at the missing phase ran `bench peak --endpoints` on the loaded cluster. Its fleets follow every key, so they began a snapshot of all 2 billion records, which outlasted its timeout.
 - The nodes' file systems reported 252 GB in all, but had 24 GB free, so every node counted as nearly full and the planner moved no replica.
+
+## After the new data plane
+
+The question is the same. [An eighth of the size](cluster-slice.md) cannot show what 120 nodes and 3,000 consumers of all 512 shards add.
+
+120 nodes and 32 load machines, each of 4 cores and 16 GiB, with TLS and tokens. The code was that of `c2c77a38`.
+
+```sh
+rootdiff serve --cache-size 7GiB --memory-percent 70 ...
+rootdiff bench real-size --steps all-shards,steady,node-loss,storm --operator --writers 32 --writes-per-root 0 --duration 120s --settle-timeout 12s ...
+rootdiff bench real-size --hours 0 --records 100000000 --rate 300000 --steps steady,node-loss --operator --writers 32 --duration 120s ...
+```
+
+**It took three attempts, and has no storm.** The first failed at 99% of the load, when one throttled shard kept writes waiting for over their timeout of a minute; `real-size` now allows ten.
+In the second, one load machine did not finish the catch-up in 6 minutes, which ended the run. The third ran on that cluster's 2 billion records, with 100 million further keys between them.
+So its trees had full size, but **its writes went to 5% of the keys**, whose old values were more often cached. The last 20 s of its steady phase shared a third of the nodes with scripts that waited for the fault.
+
+| | Load 2 billion records | Write an hour, 1.08 billion updates | Catch up on that hour | 300,000 writes/s to 3,000 consumers, for 2 minutes |
+|---|---|---|---|---|
+| **Took** | **461 s** | **265 s**, with its pauses | **Over 360 s** | **265 µs** of the nodes' CPU per write |
+| **Limit** | 56 s | 30 s | 10 s | 14 µs |
+| Counted as | 280 B to each of 3 replicas, at 250 MB/s per node | The same | 2.4 GB to each load machine, at 250 MB/s | [The cost of a further write](sync-capacity.md) on one machine |
+| Times the limit | 8 | 9 | 2 for the median machine; over 36 for the last | 19 |
+| Half; 90%; last | 322; 422; 458 s | 242; 259; 262 s | 21; 80; over 360 s | Worst shard's apply p99 by load machine: 344; 442; 1,229 ms |
+| Long tail | 36 s | 3 s | Over 280 s | 787 ms |
+| A write: median; slowest 1% | Not timed | Not timed | Not merged | 27; 223 ms |
+| A commit: median node; slowest node | 45; 321 ms | 40; 272 ms | 6; 63 ms | 6; 28 ms |
+| Computing, in user space | 30% | 27% | 12% | 11% |
+| In the kernel | 15% | 15% | 19% | 18% |
+| Of those two, sending through the tunnel | 3% | 3% | 5% | 6% |
+| Waiting for the disk; the disk was busy | 3%; 19% | 5%; 26% | 2%; 20% | 1%; 15% |
+| Waiting for the host's CPU: mean; worst node | 9%; 50% | 11%; 56% | 18%; 62% | 17%; 64% |
+| Idle | 43% | 43% | 49% | 52% |
+| Per node: disk written; read, MB/s | 102; 15 | 121; 52 | 15; 29 | 15; 9 |
+| Why the last were last | Waiting for others: a writer flushes a window over all its shards, so one throttled shard holds it | Barriers between the quarters | Slower machines; see below | Not traced |
+
+In the steady phase the slowest doorbell took 877 ms, and the worst class had an apply p99 of 549 ms. **One of the 32 load machines missed the one-second bound, so the run failed.**
+Then a zone of 40 nodes was killed for 10 s. No write failed, the longest write gap was 1.1 s, the slowest doorbell took 1.8 s, and the latest roots arrived 0.65 s after the restart. 18 million diffs were exact.
+
+### What it shows
+
+1. **The nodes now mostly wait.** Against the earlier runs, a write costs 265 µs instead of 873, and a node sends 350 batches to peers a second instead of 1,520. The kernel still takes more time than the program.
+2. **A catch-up's time follows the steal time of its load machine**, and no longer the nodes, of which the median had 0.06 requests queued:
+
+   | Steal time | Machines | Seconds | MB/s |
+   |---|--:|--:|--:|
+   | Under 10% | 13 | 12–21 | 122–200 |
+   | 13–29% | 10 | 19–46 | 59–127 |
+   | 36–45% | 4 | 30–65 | 43–85 |
+   | 47–67% | 4 | 80 to over 360 | 6–35 |
+
+   The slowest had a third of their cores left, most of which their live writes took. But two machines with half of their cores differed fourfold, and 12–15% of each stayed idle.
+   The probable cause is the [bulk window](bulk-window.md), which takes a pause of its own process for a queue on the link. That was not isolated.
+3. **A bulk load ends at the pace of its slowest shards.** In its last 100 s the nodes used 20–75 of their 480 cores.
+
+### What stands in the way
+
+- The hosts: a tenth of the machines lose over a third of their CPU. The next run should measure steal time first and replace the worst, or give the load machines more cores.
+- A failed step ends the run, so the catch-up should come after `steady`, or not block it. Steps now run in the order of `--steps`. A worker whose step fails skips that step's barriers, which are numbers that only rise, and goes on.
+- Probably not the load generator. With 94 consumers of one real-size shard, the storm took about 0.7 µs of its CPU per key, and checking the diffs afterwards 6 s. Its two processes had 0.9 and 1.5 GB.
+  For a load machine's 16 shards that extrapolates to 65 CPU-s within the storm and 100 after it. Each process's heap has a soft limit of two fifths of the machine.
+- Fixed costs per node: 0.66 cores for 2,500 writes a second. Fewer, larger nodes would need larger disks than these machines have.
+
+## The complete run
+
+The question: with writes to all 2 billion keys for ten minutes, do 3,000 consumers stay within a second, and does the storm finish? Neither has been observed at this size, and a smaller cluster cannot hold the records.
+
+`e710c1cb` on 120 nodes and 32 load machines of 4 cores and 16 GiB, with TLS and tokens; the nodes' flags are as above. Their disks of 24 GB allow no fewer: each had 6–8 GB free at the end. One run, of 29 minutes.
+
+```sh
+rootdiff bench real-size --steps all-shards,steady,zone-loss,storm,wipe --operator --writers 32 --writes-per-root 0 --duration 600s \
+    --settle-timeout 12s --convergence-timeout 200s --endpoints ... --worker-count 32 --worker-index 0 --run-id 7
+```
+
+**The machines were selected.** Of 162, the ten with the most steal time in a test of 8 s (1–13%) were left out. The hosts were also quieter than before, so the gains below are not all the product's.
+The aged hour had few roots, and only the live writes after it had production's number. 104 million diffs and 16 billion doorbells were checked, with no violation, failed write or disconnect.
+
+| | Load 2 billion records | Write an hour, 1.08 billion updates | Catch up on that hour, 833 million keys | 300,000 writes/s to 3,000 consumers, for 10 minutes | The storm, 3.4 billion keys |
+|---|---|---|---|---|---|
+| **Took** | **333 s** | **223 s**, with its pauses | **26.5 s** | **263 µs** of the nodes' CPU per write | **90 s** |
+| **Limit**, counted as above | 56 s | 30 s | 10 s | 14 µs | 39 s, for 9.8 GB to each load machine |
+| Times the limit | 6 | 7 | 2.7 | 19 | 2.3 |
+| Half; 90%; last | 292; 324; 327 s of writing | 208; 215; 221 s | 13; 17; 26.5 s | Worst shard's apply p99 by load machine: 385; 471; 557 ms | 68; 80; 90 s |
+| A write: median; slowest 1% | Not timed | Not timed | 27; 162 ms | 22; 86 ms | 44; 492 ms |
+| A commit: median node; slowest node | 50; 377 ms | 45; 194 ms | 4; 175 ms | 4; 13 ms | 6; 21 ms |
+| Computing, in user space | 36% | 27% | 21% | 11% | 25% |
+| In the kernel | 18% | 15% | 25% | 19% | 29% |
+| Of those two, sending through the tunnel | 3% | 3% | 6% | 6% | 7% |
+| Waiting for the disk; the disk was busy | 3%; 17% | 3%; 18% | 2%; 25% | 2%; 17% | 3%; 28% |
+| Waiting for the host's CPU: mean; worst node | 5%; 32% | 4%; 28% | 7%; 51% | 8%; 40% | 7%; 55% |
+| Idle | 38% | 51% | 45% | 60% | 36% |
+| Per node: disk written; read, MB/s | 131; 20 | 136; 56 | 15; 104 | 15; 13 | 16; 71 |
+| A load machine receives, MB/s; is idle | | | 151; 28% | 41; 44% | 189; 21% |
+
+| Step, under 300,000 writes/s | Write p99 | Apply p99: worst class; worst shard | Slowest change | Slowest doorbell | Other results |
+|---|--:|--:|--:|--:|---|
+| Steady, 600 s | 86 ms | 225; 557 ms | 2.1 s | 682 ms | |
+| A zone of 40 nodes is killed for 10 s | 139 ms | 508; 3,506 ms | 4.1 s | 832 ms | Longest write gap 410 ms; latest roots 0.21 s after the restart |
+| A node is killed, and all consumers return | 492 ms | | | 2,268 ms | The slowest write took 8.2 s |
+| A node is wiped | 93 ms | 254; 3,113 ms | 4.9 s | 654 ms | Three voters after 53 s. History was incomplete after 256 s |
+
+**The command failed**, on the wipe's timeout and on one loading write of 60.4 s, against a limit of 60.
+
+### What it shows
+
+1. **The bound of one second holds on healthy nodes**: every consumer got every doorbell within 0.7 s for ten minutes, also through the loss of a zone and a rebuild. The changes themselves are later: one in a thousand took over 0.43 s.
+2. **The storm ends, at three quarters of the load machines' link rate.** But it slows writes 5.7 times, against a target of 2. The nodes' commits took only 6 ms, so the writes probably queued behind pages on the links and cores that they share with the consumers.
+   That was not isolated; writers on machines of their own would tell.
+3. **The catch-up's tail fell from over 360 s to 26.5** with the [corrected bulk window](bulk-window.md), although one load machine again lost 53% of its CPU. 25 of the 32 took under 15 s.
+4. **A write costs what it did on 5% of the keys**, so the cost is per node and not per key: 0.66 cores, mostly in the kernel.
+5. **A wiped node's history did not fit.** Its copies stop at about 9 GB of free space, which includes twice the reserve, and its replicas need 18 of its 24 GB. The voters wait for [the receiver's CPU](state-transfer.md).
+
+### What stands in the way
+
+- Single shards are seconds late around a lost zone and a rebuild, while their doorbells are on time. That was not traced. This commit still read cold old values [one at a time](cold-old-values.md), but all classes were late together.
+- No run has had 24 large nodes, or a day of history, for lack of machines with such disks.

@@ -14,4 +14,8 @@ fi
 cd "$(dirname "$0")/.."
 rm -r "$source_directory"/internal/testing/bench "$source_directory"/cmd/rootdiff/bench*.go
 cp -r --parents internal/testing/bench internal/base/prefetch internal/tools/localcluster/tls.go cmd/rootdiff/bench*.go "$source_directory"
+if ! grep -q '^\sZone ' "$source_directory"/client/client.go; then
+  store_file=internal/testing/bench/rootdiffdriver/store.go
+  grep -v 'config.Zone = ' $store_file >"$source_directory/$store_file"
+fi
 go build -C "$source_directory" -o "$output_file" ./cmd/rootdiff

@@ -5,10 +5,12 @@ import (
 	"slices"
 )
 
-// Visitor holds the callbacks of Walk. Either may be nil. An error ends the walk.
+// Visitor holds the callbacks of Walk. Each may be nil. An error ends the walk.
 type Visitor struct {
 	// Node is called before a node is read. Returning false skips the node and its subtree.
 	Node func(ref Ref) (descend bool, err error)
+	// Leaf, unless nil, is called for each leaf below the root that Node accepts, and the leaf is not read.
+	Leaf func(ref Ref)
 	// Value is called for each leaf entry in key order. It receives its own copy of the key.
 	Value func(key []byte, value Value) error
 }
@@ -29,9 +31,13 @@ func walkSubtree(reader NodeReader, ref Ref, parent step, visitor Visitor) (err 
 		}
 	}
 	var node *Node
-	if parent.node == nil {
+	switch {
+	case parent.node == nil:
 		node, err = readNode(reader, ref)
-	} else {
+	case parent.node.level == 1 && visitor.Leaf != nil:
+		visitor.Leaf(ref)
+		return nil
+	default:
 		node, err = readChild(reader, parent.node, parent.index)
 	}
 	for index := 0; err == nil && index < node.getLength(); index++ {

@@ -3,23 +3,21 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/base64"
 	"fmt"
 	"io"
 	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 )
 
 func addForceFlag(command *cobra.Command) {
@@ -74,60 +72,11 @@ func isTransient(err error) bool {
 // printResponse writes response as JSON, or else calls printText, whose tabs become aligned columns.
 func printResponse(command *cobra.Command, global *globalFlags, response proto.Message, printText func(io.Writer)) error {
 	if global.isJSON() {
-		return writeJSON(command.OutOrStdout(), convertMessage(response.ProtoReflect()))
+		return writeJSON(command.OutOrStdout(), jsonform.ConvertMessage(response.ProtoReflect()))
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	printText(table)
 	return table.Flush()
-}
-
-// convertMessage returns the JSON form of an Admin message. Unlike protojson it writes 64-bit integers
-// as numbers, enum values in lower case without their prefix, and bytes as text, or under
-// NAME_base64 if they are not UTF-8.
-func convertMessage(message protoreflect.Message) map[string]any {
-	object := map[string]any{}
-	fields := message.Descriptor().Fields()
-	for index := range fields.Len() {
-		field := fields.Get(index)
-		name := string(field.Name())
-		if !field.IsList() && field.Kind() == protoreflect.BytesKind && !utf8.Valid(message.Get(field).Bytes()) {
-			object[name+"_base64"] = message.Get(field).Bytes()
-			continue
-		} else if !field.IsList() {
-			object[name] = convertValue(field, message.Get(field))
-			continue
-		}
-		list := message.Get(field).List()
-		values, isBinary := make([]any, list.Len()), false
-		for index := range values {
-			values[index] = convertValue(field, list.Get(index))
-			isBinary = isBinary || field.Kind() == protoreflect.BytesKind && !utf8.Valid(list.Get(index).Bytes())
-		}
-		if isBinary {
-			name += "_base64"
-			for index := range values {
-				values[index] = base64.StdEncoding.EncodeToString(list.Get(index).Bytes())
-			}
-		}
-		object[name] = values
-	}
-	return object
-}
-
-func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
-	switch field.Kind() {
-	case protoreflect.MessageKind:
-		return convertMessage(value.Message())
-	case protoreflect.BytesKind:
-		return string(value.Bytes())
-	case protoreflect.EnumKind:
-		// The name of the zero value is the common prefix and UNSPECIFIED.
-		values := field.Enum().Values()
-		if named := values.ByNumber(value.Enum()); named != nil {
-			return strings.ToLower(strings.TrimPrefix(string(named.Name()), strings.TrimSuffix(string(values.Get(0).Name()), "UNSPECIFIED")))
-		}
-	}
-	return value.Interface()
 }
 
 // formatMilliseconds rounds to a second, except below ten seconds.

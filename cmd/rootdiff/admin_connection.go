@@ -11,6 +11,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -19,10 +20,18 @@ import (
 // silentEndpointDelay bounds the delay that a silent endpoint adds to an Admin call.
 const silentEndpointDelay = time.Second
 
+const redialDelay = 20 * time.Millisecond
+
 // callAdmin makes an Admin call within --timeout. method is a method expression of rootdiffv1.AdminClient. A node
 // that answers unavailable has changed nothing, so the call is repeated with the next endpoint.
 func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
-	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, firstError error) {
+	method func(rootdiffv1.AdminClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (Response, error) {
+	return callService(ctx, global, rootdiffv1.NewAdminClient, method, request)
+}
+
+// callService is callAdmin for the service whose client newClient returns.
+func callService[Client, Request, Response any](ctx context.Context, global *globalFlags, newClient func(grpc.ClientConnInterface) Client,
+	method func(Client, context.Context, Request, ...grpc.CallOption) (Response, error), request Request) (response Response, firstError error) {
 	ctx, cancel := context.WithTimeout(ctx, global.timeout)
 	defer cancel()
 	config, err := global.loadClientConfig()
@@ -41,7 +50,7 @@ func callAdmin[Request, Response any](ctx context.Context, global *globalFlags,
 	for _, endpoint := range endpoints {
 		connection, err := pool.Get(endpoint)
 		if err == nil {
-			response, err = method(rootdiffv1.NewAdminClient(connection), global.nameCluster(ctx), request)
+			response, err = method(newClient(connection), global.nameCluster(ctx), request)
 		}
 		if err == nil {
 			return response, nil
@@ -79,6 +88,23 @@ func (g *globalFlags) nameCluster(ctx context.Context) context.Context {
 	return rpc.WithClusterID(ctx, g.clusterID[:])
 }
 
+// identifyEndpoint asks the IP addresses of endpoint in turn, until one answers.
+func identifyEndpoint(ctx context.Context, pool *rpc.Pool, endpoint string) (*rootdiffv1.IdentifyClusterResponse, error) {
+	for {
+		connection, err := pool.Get(endpoint)
+		if err != nil {
+			return nil, err
+		}
+		response, err := rootdiffv1.NewDiscoveryClient(connection).IdentifyCluster(ctx, &rootdiffv1.IdentifyClusterRequest{})
+		if err == nil || ctx.Err() != nil {
+			return response, err
+		}
+		if pool.Reset(endpoint, connection); !rpc.HasUntriedIPAddress(endpoint) || !wait.Sleep(ctx, redialDelay) {
+			return nil, err
+		}
+	}
+}
+
 // selectEndpoints returns, in their order, the endpoints that answer for the selected cluster, which the command then
 // keeps. If none is selected, it returns those that belong to no cluster, as "cluster init" needs.
 func (g *globalFlags) selectEndpoints(ctx context.Context, pool *rpc.Pool, config client.Config) ([]string, error) {
@@ -95,11 +121,7 @@ func (g *globalFlags) selectEndpoints(ctx context.Context, pool *rpc.Pool, confi
 	answers := make(chan answer, len(census.Addresses))
 	for _, endpoint := range census.Addresses {
 		go func() {
-			var response *rootdiffv1.IdentifyClusterResponse
-			connection, err := pool.Get(endpoint)
-			if err == nil {
-				response, err = rootdiffv1.NewDiscoveryClient(connection).IdentifyCluster(ctx, &rootdiffv1.IdentifyClusterRequest{})
-			}
+			response, err := identifyEndpoint(ctx, pool, endpoint)
 			answers <- answer{endpoint, response, err}
 		}()
 	}

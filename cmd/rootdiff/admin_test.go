@@ -125,7 +125,7 @@ func TestClusterInitRepeatsOneRequest(t *testing.T) {
 	output, err := mock.runCommand("", "cluster init --nodes 4 --shards 8 -o json")
 	require.NoError(t, err)
 	require.JSONEq(t, `{"cluster_id": "ab", "node_count": 4,
-		"config": {"shard_count": 8, "replica_count": 3, "retention_ms": 86400000, "repair_grace_ms": 900000}}`, output)
+		"config": {"shard_count": 8, "replica_count": 3, "retention_ms": 86400000, "repair_grace_ms": 900000, "primary_site": "", "standby_site": ""}}`, output)
 	require.NotEmpty(t, mock.initRequestIDs[0])
 	require.Equal(t, mock.initRequestIDs[0], mock.initRequestIDs[2])
 }

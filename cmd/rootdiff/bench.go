@@ -48,8 +48,8 @@ func newBenchCommand(global *globalFlags) *cobra.Command {
 				default:
 					options.RunID = uint32(time.Now().UnixMilli())
 				}
-			} else if options.WorkerCount > 1 {
-				return newUsageError("--worker-count %d needs --endpoints", options.WorkerCount)
+			} else if options.WorkerIndex > 0 {
+				return newUsageError("--worker-index %d needs --endpoints", options.WorkerIndex)
 			}
 			if isolation != "packets" && isolation != "proxies" {
 				return newUsageError("--isolation is %q, expected packets or proxies", isolation)

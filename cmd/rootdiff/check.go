@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +42,9 @@ func newCheckCommand(global *globalFlags) *cobra.Command {
 			if !command.Flags().Changed("seed") {
 				options.Seed = uint64(rand.Uint32())
 			}
+			if !command.Flags().Changed("sites") {
+				options.HasSites = slices.ContainsFunc(check.ListSiteFaults(), func(name string) bool { return slices.Contains(options.Faults, name) })
+			}
 			if !isQuiet {
 				options.Progress = command.ErrOrStderr()
 			}
@@ -67,6 +71,7 @@ func newCheckCommand(global *globalFlags) *cobra.Command {
 	flags.IntVar(&options.ShardCount, "shards", 8, "number of shards to test")
 	flags.IntVar(&options.WriteRate, "rate", 2000, "pipelined writes per second")
 	flags.IntVar(&options.NodeCount, "nodes", 4, "nodes of the temporary cluster")
+	flags.BoolVar(&options.HasSites, "sites", false, "give the temporary cluster a standby site with as many nodes, 80 ms away (default: if --faults needs one)")
 	flags.IntVar(&options.ReplicaCount, "replicas", 3, "replicas of the temporary cluster")
 	flags.DurationVar(&options.Retention, "retention", 8*time.Second, "retention period of the temporary cluster")
 	flags.StringSliceVar(&options.Faults, "faults", nil, "faults to inject (default: all that the node binary supports)")

@@ -16,8 +16,8 @@ import (
 func init() { addCommand(newClusterCommand) }
 
 func newClusterCommand(global *globalFlags) *cobra.Command {
-	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster, change its settings, and recover a lost quorum"},
-		newClusterInitCommand(global), newClusterSetCommand(global), newClusterRecoverCommand(global))
+	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster, change its settings or its primary site, and recover from a loss"},
+		newClusterInitCommand(global), newClusterSetCommand(global), newClusterSwitchoverCommand(global), newClusterRecoverCommand(global))
 }
 
 // readMilliseconds returns a duration flag, or 0 if it is unset and has no default.
@@ -75,7 +75,8 @@ func newClusterInitCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.Uint32Var(&config.ShardCount, "shards", placement.DefaultShardCount, "number of shards; it cannot be changed later")
 	flags.Uint32Var(&config.ReplicaCount, "replicas", placement.DefaultReplicaCount, "replicas per shard: 3 or 5, or 1 for development")
-	flags.Uint32Var(&request.NodeCount, "nodes", 0, "wait for this many nodes before placing shards (default: --replicas)")
+	flags.Uint32Var(&request.NodeCount, "nodes", 0, "wait for this many nodes, in all sites, before placing shards (default: --replicas)")
+	flags.StringVar(&config.PrimarySite, "primary-site", "", "the site whose nodes vote (default: that of the node at --endpoints)")
 	flags.DurationVar(&wait, "wait", time.Minute, "how long to wait for the cluster, if longer than --timeout")
 	addSettingFlags(command, placement.DefaultRetention, placement.DefaultRepairGrace)
 	return command
@@ -103,10 +104,11 @@ func initializeCluster(command *cobra.Command, global *globalFlags, request *roo
 }
 
 func newClusterSetCommand(global *globalFlags) *cobra.Command {
+	var standbySite string
 	command := &cobra.Command{
 		Use:     "set",
 		Short:   "Change settings of a running cluster",
-		Example: "  rootdiff cluster set --retention 48h\n  rootdiff cluster set --repair-grace 30m",
+		Example: "  rootdiff cluster set --retention 48h\n  rootdiff cluster set --repair-grace 30m\n  rootdiff cluster set --standby-site b",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			request := &rootdiffv1.SetConfigRequest{}
@@ -114,31 +116,46 @@ func newClusterSetCommand(global *globalFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if request.RetentionMs == 0 && request.RepairGraceMs == 0 {
-				return newUsageError("expected --retention or --repair-grace")
+			if command.Flags().Changed("standby-site") {
+				request.StandbySite = &standbySite
 			}
-			if err := confirmRetention(command, global, request.RetentionMs); err != nil {
+			if request.RetentionMs == 0 && request.RepairGraceMs == 0 && request.StandbySite == nil {
+				return newUsageError("expected --retention, --repair-grace or --standby-site")
+			}
+			if err := confirmSettings(command, global, request); err != nil {
 				return err
 			}
 			config, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.SetConfig, request)
 			if err != nil {
 				return err
 			}
-			return printResponse(command, global, config, func(output io.Writer) { fmt.Fprintln(output, formatClusterConfig(config)) })
+			return printResponse(command, global, config, func(output io.Writer) {
+				fmt.Fprintln(output, formatClusterConfig(config))
+				if request.GetStandbySite() != "" {
+					fmt.Fprintf(output, "The standby site is %s. Its copy is complete once \"rootdiff status\" is healthy.\n", config.StandbySite)
+				} else if request.StandbySite != nil {
+					fmt.Fprintln(output, "The cluster has no standby site.")
+				}
+			})
 		},
 	}
 	addSettingFlags(command, 0, 0)
+	command.Flags().StringVar(&standbySite, "standby-site", "", "the site that keeps a non-voting copy of every shard and of the metadata; an empty name deletes that copy")
 	addForceFlag(command)
 	return command
 }
 
-// confirmRetention asks before retentionMs, unless it is 0, discards history.
-func confirmRetention(command *cobra.Command, global *globalFlags, retentionMs uint64) error {
-	if retentionMs == 0 {
+// confirmSettings asks before request discards history or the standby replicas.
+func confirmSettings(command *cobra.Command, global *globalFlags, request *rootdiffv1.SetConfigRequest) error {
+	retentionMs, removesStandby := request.RetentionMs, request.StandbySite != nil && *request.StandbySite == ""
+	if retentionMs == 0 && !removesStandby {
 		return nil
 	}
 	status, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Status, &rootdiffv1.StatusRequest{})
-	if err != nil || retentionMs >= status.Config.RetentionMs {
+	if err == nil && removesStandby && status.Config.StandbySite != "" {
+		err = confirmAction(command, "This deletes the copy in site %s, and standby-only consumers stop waiting for it.", status.Config.StandbySite)
+	}
+	if err != nil || retentionMs == 0 || retentionMs >= status.Config.RetentionMs {
 		return err
 	}
 	return confirmAction(command, "Shortening retention from %s to %s deletes history; consumers that are further behind must take a new snapshot.",

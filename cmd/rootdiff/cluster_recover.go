@@ -18,18 +18,19 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 	var lostNodes []string
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:   "recover --lost-nodes NODE,...",
+		Use:   "recover {--lost-nodes NODE,... | --lost-site SITE}",
 		Short: "Restart the groups whose majority is gone for good; this can lose acknowledged writes",
 		Long: "Remove nodes that are gone for good, and restart each shard, and the metadata group, that has lost its\n" +
 			"majority from its best surviving replica. Writes that only the lost nodes had are lost, and a consumer that\n" +
-			"has read them gets resnapshot. The lost disks can never join again.\n\n" +
+			"has read them gets resnapshot. The lost disks can never join again. If the primary site is lost, the standby site\n" +
+			"takes its role.\n\n" +
 			"First stop the lost nodes or cut them off from all clients. The command needs no metadata leader. It is safe to\n" +
 			"repeat after any failure, and exits with code 4 if a group stays unavailable.",
-		Example: "  rootdiff cluster recover --lost-nodes 2,5 --dry-run\n  rootdiff cluster recover --lost-nodes 2,5",
+		Example: "  rootdiff cluster recover --lost-nodes 2,5 --dry-run\n  rootdiff cluster recover --lost-nodes 2,5\n  rootdiff cluster recover --lost-site a --endpoints b1:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(lostNodes) == 0 {
-				return newUsageError("expected --lost-nodes")
+			if len(lostNodes) == 0 && request.LostSite == "" {
+				return newUsageError("expected --lost-nodes or --lost-site")
 			}
 			for _, node := range lostNodes {
 				id, err := resolveNodeID(command.Context(), global, node)
@@ -60,6 +61,8 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&lostNodes, "lost-nodes", nil, "the IDs or addresses of the nodes whose disks are gone for good")
+	flags.StringVar(&request.LostSite, "lost-site", "", "the site whose nodes are all gone for good")
+	flags.BoolVar(&request.WasStandbyRemoved, "removed-standby", false, "the lost site had removed this standby site; refuse the stored cursors of standby-only groups too")
 	flags.BoolVar(&request.IsDryRun, "dry-run", false, "print what would be lost, and change nothing")
 	flags.BoolVar(&request.EmptiesLostShards, "empty-lost-shards", false, "restart a group that has no undamaged replica without any of its data")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the recovery, if longer than --timeout")
@@ -73,7 +76,7 @@ func confirmRecovery(command *cobra.Command, global *globalFlags, request *rootd
 		return nil
 	}
 	plan, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Recover,
-		&rootdiffv1.RecoverRequest{LostNodeIds: request.LostNodeIds, EmptiesLostShards: request.EmptiesLostShards, IsDryRun: true})
+		&rootdiffv1.RecoverRequest{LostNodeIds: request.LostNodeIds, LostSite: request.LostSite, EmptiesLostShards: request.EmptiesLostShards, IsDryRun: true})
 	if err != nil {
 		return err
 	}
@@ -83,7 +86,7 @@ func confirmRecovery(command *cobra.Command, global *globalFlags, request *rootd
 		return err
 	}
 	return confirmAction(command, "This cannot be undone: the disks of nodes %s can never join again, and the writes that only they have are lost.",
-		formatNodeIDs(request.LostNodeIds...))
+		formatNodeIDs(slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.LostNodeIds, plan.LostNodeIds))))...))
 }
 
 func printRecovery(output io.Writer, response *rootdiffv1.RecoverResponse, isPlan bool) {
@@ -121,6 +124,9 @@ func printRecovery(output io.Writer, response *rootdiffv1.RecoverResponse, isPla
 	if len(response.SilentNodeIds) > 0 {
 		fmt.Fprintf(output, "Nodes %s did not answer, and stay members.\n", formatNodeIDs(response.SilentNodeIds...))
 	}
+	if isPlan && len(response.LostNodeIds) > 0 {
+		fmt.Fprintf(output, "Nodes %s would be removed.\n", formatNodeIDs(response.LostNodeIds...))
+	}
 	switch {
 	case isPlan:
 		fmt.Fprintf(output, "The recovery would restart %d groups. Nothing was changed.\n", restartedCount)
@@ -128,5 +134,8 @@ func printRecovery(output io.Writer, response *rootdiffv1.RecoverResponse, isPla
 		fmt.Fprintln(output, "No group was restarted. The lost disks are fenced.")
 	default:
 		fmt.Fprintf(output, "Restarted %d groups. Each has one copy until \"rootdiff status\" is healthy again.\n", restartedCount)
+		if response.Groups[0].IsMetadata {
+			fmt.Fprintln(output, `A consumer group with stored cursors may now be BLOCKED; see "rootdiff consumer list".`)
+		}
 	}
 }

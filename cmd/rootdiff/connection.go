@@ -11,7 +11,8 @@ import (
 
 // loadClientConfig returns the endpoints and credentials that the global flags name.
 func (g *globalFlags) loadClientConfig() (config client.Config, err error) {
-	config = client.Config{Endpoints: g.endpoints, ClusterID: g.clusterID, Timeout: g.timeout, Token: os.Getenv("ROOTDIFF_TOKEN")}
+	config = client.Config{Endpoints: g.endpoints, ClusterID: g.clusterID, Timeout: g.timeout, Zone: g.zone, Token: os.Getenv("ROOTDIFF_TOKEN")}
+	config.TLSFiles, config.TokenFile = g.tlsFiles, g.tokenPath
 	for _, endpoint := range g.endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return config, newUsageError("--endpoints has %q, expected HOST:PORT", endpoint)

@@ -2,13 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
+	"github.com/fourwinds-freight/rootdiff/client"
 )
 
 func newConsumerSeekCommand(global *globalFlags) *cobra.Command {
@@ -22,29 +23,29 @@ func newConsumerSeekCommand(global *globalFlags) *cobra.Command {
 		Example: "  rootdiff consumer seek mail --to now\n  rootdiff consumer seek search --to 2h\n  rootdiff consumer seek search --to start",
 		Args:    cobra.ExactArgs(1),
 		RunE: newDataRunner(global, func(ctx context.Context, command *dataCommand, arguments []string) error {
-			request := &rootdiffv1.SeekConsumerRequest{Name: arguments[0], ToStart: target == "start"}
+			options := client.SeekOptions{Group: arguments[0], To: target}
 			if command.Flags().Changed("instance") {
-				request.Instance = &instance
+				options.Instance = &instance
 			}
-			description := "the start"
-			if target == "" {
+			switch target {
+			case "":
 				return newUsageError("--to is missing or empty, expected now, start or a time")
-			} else if !request.ToStart {
-				roots, at, err := transfer.ListRoots(ctx, command.client, target)
+			case "now", "start":
+			default:
+				at, err := command.parseTime(ctx, target)
 				if err != nil {
 					return fmt.Errorf("--to: %w", err)
 				}
-				for _, root := range roots {
-					request.Cursors = append(request.Cursors, string(root.Cursor))
-				}
-				description = describeTime(at)
+				options.To = describeTime(at)
 			}
-			response, err := callAdmin(ctx, global, rootdiffv1.AdminClient.SeekConsumer, request)
-			if err != nil {
+			consumers, err := command.client.SeekGroup(ctx, options)
+			if errors.Is(err, client.ErrResnapshotRequired) {
+				return fmt.Errorf("--to: %w", err)
+			} else if err != nil {
 				return err
 			}
-			return printResponse(command.Command, global, response, func(output io.Writer) {
-				fmt.Fprintf(output, "Moved %d instances of group %q to %s.\n", len(response.Consumers), request.Name, description)
+			return printResponse(command.Command, global, &rootdiffv1.SeekConsumerResponse{Consumers: consumers}, func(output io.Writer) {
+				fmt.Fprintf(output, "Moved %d instances of group %q to %s.\n", len(consumers), options.Group, options.To)
 			})
 		}),
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"syscall"
 	"text/tabwriter"
@@ -28,7 +29,7 @@ func newDevCommand(global *globalFlags) *cobra.Command {
 			"With --data-dir the data is kept, and a later run reuses it; without, it is deleted on exit.\n" +
 			"Once every shard has a leader, cluster.json in that directory lists each node's process ID,\n" +
 			"addresses and command line. A node that dies is not restarted: run its argv to start it again.",
-		Example: "  rootdiff dev\n  rootdiff dev --nodes 5 --shards 64 --data-dir ./data --base-port 7400\n  rootdiff dev -- --log-level debug",
+		Example: "  rootdiff dev\n  rootdiff dev --nodes 5 --shards 64 --data-dir ./data --base-port 7400\n  rootdiff dev --sites a,b\n  rootdiff dev -- --log-level debug",
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 && command.ArgsLenAtDash() != 0 {
 				return newUsageError("unexpected argument %q: flags for the nodes go after --", arguments[0])
@@ -44,7 +45,8 @@ func newDevCommand(global *globalFlags) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&config.NodeCount, "nodes", 0, "number of nodes (default 3, or as in --data-dir)")
+	flags.IntVar(&config.NodeCount, "nodes", 0, "number of nodes, in each site (default 3, or as in --data-dir)")
+	flags.StringSliceVar(&config.Sites, "sites", nil, `names of sites; the first is the primary one, and "cluster set --standby-site" selects a standby`)
 	flags.IntVar(&config.ShardCount, "shards", 0, "number of shards (default 512, or as in --data-dir)")
 	flags.IntVar(&config.ReplicaCount, "replicas", 0, "replicas per shard (default 3, or 1 with fewer than 3 nodes)")
 	flags.StringVar(&config.Directory, "data-dir", "", "directory for data and logs (default: a temporary one)")
@@ -78,16 +80,26 @@ func runDev(command *cobra.Command, global *globalFlags, config localcluster.Con
 
 func printDevCluster(output io.Writer, cluster *localcluster.Cluster, temporary bool) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "NODE\tPID\tGRPC\tHTTP\tLOG")
+	header := "NODE\tPID\tGRPC\tHTTP\tLOG"
+	if cluster.Nodes()[0].Site != "" {
+		header += "\tSITE"
+	}
+	fmt.Fprintln(table, header)
 	for _, node := range cluster.Nodes() {
-		fmt.Fprintf(table, "%d\t%d\t%s\thttp://%s\t%s\n", node.ID, node.PID, node.GRPCAddress, node.HTTPAddress, node.LogPath)
+		fmt.Fprintln(table, strings.TrimSuffix(fmt.Sprintf("%d\t%d\t%s\thttp://%s\t%s\t%s", node.ID, node.PID, node.GRPCAddress, node.HTTPAddress, node.LogPath, node.Site), "\t"))
 	}
 	_ = table.Flush()
 	persistence := "is kept in " + cluster.Directory()
 	if temporary {
 		persistence = "is deleted on exit; pass --data-dir to keep it"
 	}
-	endpoints := cluster.Endpoints()
+	var endpoints []string
+	nodeCounts := map[string]int{}
+	for _, node := range cluster.Nodes() {
+		if nodeCounts[node.Site]++; nodeCounts[node.Site] <= 5 && slices.Contains(cluster.Endpoints(), node.GRPCAddress) {
+			endpoints = append(endpoints, node.GRPCAddress)
+		}
+	}
 	fmt.Fprintf(output, "\nAll %d shards are ready. Data %s.\n", cluster.ShardCount(), persistence)
-	fmt.Fprintf(output, "Connect with: export ROOTDIFF_ENDPOINTS=%s\nPress Ctrl-C to stop.\n", strings.Join(endpoints[:min(len(endpoints), 5)], ","))
+	fmt.Fprintf(output, "Connect with: export ROOTDIFF_ENDPOINTS=%s\nPress Ctrl-C to stop.\n", strings.Join(endpoints, ","))
 }

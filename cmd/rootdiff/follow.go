@@ -60,6 +60,7 @@ func newFollowCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&run.partition, "partition", "", "follow the shards of partition INDEX/COUNT")
 	flags.StringSliceVar(&run.cursorTexts, "cursor", nil, "cursors to resume from, one per shard")
 	flags.BoolVar(&options.AllowResnapshot, "allow-resnapshot", false, "start a new snapshot of a shard whose cursor has expired")
+	flags.BoolVar(&options.StandbyOnly, "standby-only", false, "deliver only what the standby site has stored, and stall while it is unreachable")
 	flags.StringVar(&options.ConsumerName, "name", "", `name under which "consumer list" shows the lag`)
 	flags.StringVar(&options.Group, "group", "", "share the shards with the other members of this group")
 	flags.StringVar(&options.GroupMember, "member", "", "unique ID in the group, with which a restart takes over this process's shards")

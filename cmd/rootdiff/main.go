@@ -8,13 +8,13 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"regexp"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/pflag"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 var exitCodesByError = map[apierror.Code]int{
@@ -31,13 +31,10 @@ var exitCodesByError = map[apierror.Code]int{
 	apierror.PermissionDenied: 8,
 }
 
-// certificateAlertPattern matches the TLS alerts with which a node refuses a client's certificate. gRPC reports them as unavailable.
-var certificateAlertPattern = regexp.MustCompile(`remote error: tls: [a-z ]*certificate`)
-
 // getErrorCode returns "" if err has no code.
 func getErrorCode(err error) apierror.Code {
 	code, _ := errors.AsType[apierror.Code](err)
-	if code == apierror.Unavailable && certificateAlertPattern.MatchString(err.Error()) {
+	if code == apierror.Unavailable && rpc.IsCertificateRefusal(err) {
 		return apierror.Unauthenticated
 	}
 	return code
@@ -61,7 +58,7 @@ const httpPortHint = "An endpoint is an HTTP port. --endpoints takes a node's gR
 // getConnectionHint returns the remedy for err, or "".
 func getConnectionHint(err error) string {
 	for _, candidate := range connectionHints {
-		if errors.Is(err, apierror.Unavailable) && strings.Contains(err.Error(), candidate.cause) {
+		if (errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.Unauthenticated)) && strings.Contains(err.Error(), candidate.cause) {
 			return candidate.hint
 		}
 	}

@@ -69,13 +69,25 @@ func printNodes(output io.Writer, nodes []*rootdiffv1.NodeStatus) {
 		if node.IsMetadataVoter {
 			roles = append(roles, "metadata")
 		}
+		if node.IsStandby {
+			roles = append(roles, "standby")
+		}
 		if node.IsRelay {
 			roles = append(roles, "relay")
 		}
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\t%s\t%s\n", node.Id, node.GrpcAddress, formatList([]string{node.Zone}, ""), health,
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%d\t%d\t%.0f\t%s\t%s\t%s\t%s\n", node.Id, node.GrpcAddress, formatLocation(node), health,
 			formatNodeState(node.State), node.ReplicaCount, node.LeaderCount, node.WriteRate, freeDisk, formatList(roles, ","),
 			format, formatList([]string{node.Release}, ""))
 	}
+}
+
+// formatLocation returns ZONE, or SITE/ZONE for a node with a site.
+func formatLocation(node *rootdiffv1.NodeStatus) string {
+	zone := formatList([]string{node.Zone}, "")
+	if node.Site != "" {
+		return node.Site + "/" + zone
+	}
+	return zone
 }
 
 func newNodeListCommand(global *globalFlags) *cobra.Command {

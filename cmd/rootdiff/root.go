@@ -25,6 +25,7 @@ type globalFlags struct {
 	output    string
 	tlsFiles  certificate.Files
 	tokenPath string
+	zone      string
 }
 
 // ownClusterAnnotation marks a command that loads a temporary cluster unless --endpoints is on its command
@@ -88,6 +89,7 @@ func newRootCommand() *cobra.Command {
 		return err
 	})
 	flags.DurationVar(&global.timeout, "timeout", 5*time.Second, "timeout of one request")
+	flags.StringVar(&global.zone, "zone", "", "failure zone of this node or client; replicas are spread over zones, and a client reads changes from its own")
 	global.addOutputFlag(flags)
 	flags.StringVar(&global.tlsFiles.Authority, "cacert", "", "CA certificate file; enables TLS")
 	flags.StringVar(&global.tlsFiles.Certificate, "cert", "", "certificate file of this node or administrator")

@@ -60,7 +60,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 			if os.Getenv("GOGC") == "" {
 				goheap.PaceCollections(config.MemoryLimitBytes)
 			}
-			config.TLS, config.ClusterID, config.Release = global.tlsFiles, global.clusterID, getRelease()
+			config.TLS, config.ClusterID, config.Zone, config.Release = global.tlsFiles, global.clusterID, global.zone, getRelease()
 			return server.Run(command.Context(), config)
 		},
 	}
@@ -70,7 +70,7 @@ func newServeCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "HTTP address (default: the port after --listen)")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "gRPC address that others dial (default: --listen)")
 	flags.IPVar(&config.SourceAddress, "dial-from", nil, "local IP address of outgoing connections")
-	flags.StringVar(&config.Zone, "zone", "", "failure zone; a shard's replicas are spread over zones")
+	flags.StringVar(&config.Site, "site", "", "data centre; only the nodes of the cluster's primary site vote")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "gRPC addresses of a few nodes of the cluster")
 	flags.StringVar(&config.MarkerDirectory, "marker-dir", server.GetDefaultMarkerDirectory(), "tmpfs directory for the sync marker, which tells a restart from a restored disk")
 	flags.Var((*bytesize.Size)(&config.CacheBytes), "cache-size", "memory for tree nodes, values and diff pages; 0 means 1 GiB, and at most a third of the limit")

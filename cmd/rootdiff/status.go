@@ -63,6 +63,9 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 	fmt.Fprintf(output, "Cluster:\t%s, %s\n", status.ClusterId, health)
 	fmt.Fprintf(output, "Settings:\t%s, format version %d\n", formatClusterConfig(status.Config), status.FormatVersion)
 	fmt.Fprintf(output, "Data:\t%d keys, %s on disk per copy\n", status.KeyCount, humanize.IBytes(status.DiskBytes))
+	if sites := formatSites(status); sites != "" {
+		fmt.Fprintf(output, "Sites:\t%s\n", sites)
+	}
 	fmt.Fprintf(output, "Nodes:\t%d live, %d down\n", len(status.Nodes)-downCount, downCount)
 	fmt.Fprintf(output, "Shards:\t%d without a leader, %d under-replicated, %d moving\n",
 		status.LeaderlessShardCount, status.UnderReplicatedShardCount, status.MovingShardCount)

@@ -145,21 +145,25 @@ func changeRow(ctx context.Context, transaction *sql.Tx, statement string, argum
 	return rowCount > 0, err
 }
 
+// printBalances writes only after its query has ended, since in SQLite an open query blocks the writers.
 func (l *ledger) printBalances(ctx context.Context, output io.Writer) error {
 	rows, err := l.database.QueryContext(ctx, `SELECT customer, SUM(amount_cents) FROM charges GROUP BY customer ORDER BY customer`)
 	if err != nil {
 		return err
 	}
 	defer rows.Close()
+	var report []byte
 	for rows.Next() {
 		var customer string
 		var totalCents int64
 		if err := rows.Scan(&customer, &totalCents); err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintf(output, "%s\t%d\n", customer, totalCents); err != nil {
-			return err
-		}
+		report = fmt.Appendf(report, "%s\t%d\n", customer, totalCents)
 	}
-	return rows.Err()
+	if err := rows.Err(); err != nil {
+		return err
+	}
+	_, err = output.Write(report)
+	return err
 }

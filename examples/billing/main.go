@@ -30,6 +30,7 @@ var (
 	caPath         = flag.String("cacert", "", "CA certificate file; enables TLS")
 	dataSourceName = flag.String("database", "billing.db", "SQLite file, or a postgres:// URL")
 	groupName      = flag.String("group", "billing", "consumer group of the instances that share the database")
+	isStandbyOnly  = flag.Bool("standby-only", false, "charge only what the standby site has stored, and wait while it is unreachable")
 
 	errUsage = errors.New("invalid arguments")
 )
@@ -79,6 +80,7 @@ func runCommand(ctx context.Context, arguments []string) error {
 		Group:       *groupName,
 		Prefixes:    [][]byte{[]byte(deliveryPrefix)},
 		LoadCursors: accounts.loadCursors,
+		StandbyOnly: *isStandbyOnly,
 		// A snapshot repeats deliveries, which the primary key of charges skips. Charges outlive their
 		// keys, so there is nothing to delete at SnapshotEnd.
 		AllowResnapshot: true,
@@ -90,13 +92,5 @@ func runCommand(ctx context.Context, arguments []string) error {
 }
 
 func newStoreClient() (*client.Client, error) {
-	config := client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN")}
-	if *caPath != "" {
-		var err error
-		config.TLS, err = client.LoadTLSConfig(*caPath)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return client.New(config)
+	return client.New(client.Config{Endpoints: strings.Split(*endpoints, ","), Token: os.Getenv("ROOTDIFF_TOKEN"), TLSFiles: client.TLSFiles{Authority: *caPath}})
 }

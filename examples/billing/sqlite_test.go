@@ -29,3 +29,22 @@ func TestPausedSQLiteTransactionDoesNotBlockTheSuccessor(t *testing.T) {
 	require.NoError(t, paused.Rollback())
 	require.NoError(t, <-result)
 }
+
+// chargingWriter applies a batch during each write, as a running instance does while a pager has not read the report.
+type chargingWriter struct {
+	t        *testing.T
+	accounts *ledger
+}
+
+func (w chargingWriter) Write(data []byte) (int, error) {
+	return len(data), w.accounts.applyBatch(w.t.Context(), newBatch("a", "b", delivery{"P3", "acme", 3}))
+}
+
+func TestUnreadBalancesDoNotBlockCharges(t *testing.T) {
+	accounts, err := openLedger(t.Context(), databaseFactories["sqlite"](t))
+	require.NoError(t, err)
+	defer accounts.database.Close()
+	require.NoError(t, accounts.applyBatch(t.Context(), newBatch("", "a", delivery{"P1", "acme", 100}, delivery{"P2", "bolt", 20})))
+	require.NoError(t, accounts.printBalances(t.Context(), chargingWriter{t, accounts}))
+	requireLedger(t, accounts, "b", "acme\t103\nbolt\t20\n")
+}

@@ -1,12 +1,17 @@
 // Shows one page of a depot's parcels. Keys and values are untrusted, so they reach the DOM as text only.
 import { followPrefix } from "./follow.js";
 import { ParcelList } from "./parcels.js";
+import { Client } from "./rootdiff.js";
 
 /** @typedef {import("./parcels.js").Parcel} Parcel */
 
 const PAGE_INTERVAL_MS = 8000;
 // An unattended display returns to its configured search and to automatic paging after this time.
 const IDLE_TIMEOUT_MS = 60_000;
+// After a pause, a scanner types at least MIN_SCAN_LENGTH characters, on average faster than a person can.
+const MIN_PAUSE_MS = 300;
+const MAX_SCAN_KEY_INTERVAL_MS = 50;
+const MIN_SCAN_LENGTH = 4;
 
 /** @param {string} id */
 const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -14,7 +19,7 @@ const getElement = (id) => /** @type {HTMLElement} */ (document.getElementById(i
 // The settings are in the fragment, which the browser does not send to the page's server.
 const settings = new URLSearchParams(location.hash.slice(1));
 const depot = settings.get("depot") ?? "";
-const nodeURLs = settings.getAll("node").map((url) => url.replace(/\/$/, ""));
+const nodeURLs = settings.getAll("node");
 const defaultQuery = settings.get("search") ?? "";
 const prefix = `docks/${depot}/`;
 
@@ -24,6 +29,8 @@ const searchInput = /** @type {HTMLInputElement} */ (getElement("search"));
 let lastLiveTime;
 let pageIndex = 0;
 let lastInputTime = -Infinity;
+/** The characters since the last pause, Enter or Tab. */
+let burst = { text: "", startTime: 0, endTime: -Infinity };
 let isRenderScheduled = false;
 /** @type {Map<Parcel, HTMLTableRowElement>} */
 let shownRows = new Map();
@@ -54,17 +61,22 @@ function createRow({ id, status, dock, destination }, isChanged) {
   return row;
 }
 
-/**
- * Shrinks the text of cell until all of it shows, since IDs can differ in any character.
- * @param {HTMLTableCellElement} cell
- */
-function fitText(cell) {
-  cell.style.fontSize = "";
+/** Shrinks each ID and dock until all of it shows, since those can differ in any character. The columns' widths follow the rows. */
+function fitRows() {
+  const cells = [...shownRows.values()].flatMap((row) => [row.cells[0], row.cells[2]]);
+  for (const cell of cells) cell.style.fontSize = "";
+  // Glyph widths are rounded, so they do not scale in proportion.
+  for (let percent = 95, cut = cells; percent > 0 && cut.length > 0; percent -= 5) {
+    cut = cells.filter(isCut);
+    for (const cell of cut) cell.style.fontSize = `${percent}%`;
+  }
+}
+
+/** @param {HTMLTableCellElement} cell */
+function isCut(cell) {
   const text = document.createRange();
   text.selectNodeContents(cell);
-  const availableWidth = cell.clientWidth - 2 * parseFloat(getComputedStyle(cell).paddingLeft) - 1;
-  // Glyph widths are rounded, so they do not scale in proportion.
-  for (let percent = 95; percent > 0 && text.getBoundingClientRect().width > availableWidth; percent -= 5) cell.style.fontSize = `${percent}%`;
+  return text.getBoundingClientRect().width > cell.getBoundingClientRect().width - 2 * parseFloat(getComputedStyle(cell).paddingLeft) + 0.01;
 }
 
 function renderPage() {
@@ -82,15 +94,16 @@ function renderPage() {
   for (const [parcel, row] of shownRows) if (!rows.has(parcel)) row.remove();
   for (const [index, [parcel, row]] of [...rows].entries()) {
     setText(row.cells[4], formatTime(parcel.updatedAt));
-    if (row.isConnected) continue;
-    table.insertBefore(row, table.children[index] ?? null);
-    fitText(row.cells[0]);
+    if (table.children[index] !== row) table.insertBefore(row, table.children[index] ?? null);
   }
   shownRows = rows;
+  fitRows();
 
   const total = `${parcels.size.toLocaleString()} ${parcels.size === 1 ? "parcel" : "parcels"}`;
-  setText(getElement("summary"), searchInput.value.trim() ? `${matches.length.toLocaleString()} of ${total}` : total);
-  setText(getElement("empty"), lastLiveTime && parcels.size === 0 ? `No parcels under ${prefix}` : "");
+  const query = searchInput.value.trim();
+  // An empty copy says nothing before it has been live.
+  setText(getElement("summary"), !lastLiveTime && parcels.size === 0 ? "" : query ? `${matches.length.toLocaleString()} of ${total}` : total);
+  setText(getElement("empty"), !lastLiveTime || matches.length > 0 ? "" : parcels.size === 0 ? `No parcels under ${prefix}` : `No parcel matches "${query}"`);
   setText(getElement("page"), `Page ${pageIndex + 1} of ${pageCount}`);
 }
 
@@ -123,9 +136,19 @@ function renderStatus(staleReason) {
 
 searchInput.value = defaultQuery;
 searchInput.addEventListener("input", () => selectPage(0));
+for (const type of ["focus", "pointerdown"]) searchInput.addEventListener(type, () => (lastInputTime = performance.now()));
 getElement("previous").addEventListener("click", () => selectPage(pageIndex - 1));
 getElement("next").addEventListener("click", () => selectPage(pageIndex + 1));
-addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
+addEventListener("keydown", ({ key, target, ctrlKey, metaKey, repeat, timeStamp }) => {
+  if (timeStamp - burst.endTime >= MIN_PAUSE_MS || repeat) burst = { text: "", startTime: timeStamp, endTime: timeStamp };
+  if (key.length === 1) burst = { ...burst, text: burst.text + key, endTime: timeStamp };
+  if (key === "Enter" || key === "Tab") {
+    if (burst.text.length >= MIN_SCAN_LENGTH && timeStamp - burst.startTime <= burst.text.length * MAX_SCAN_KEY_INTERVAL_MS) {
+      searchInput.value = burst.text; // A scan replaces whatever was typed before it.
+      selectPage(0);
+    }
+    burst.endTime = -Infinity;
+  }
   if (key === "PageDown" || key === "ArrowDown") selectPage(pageIndex + 1);
   else if (key === "PageUp" || key === "ArrowUp") selectPage(pageIndex - 1);
   else if (target === searchInput) {
@@ -135,10 +158,7 @@ addEventListener("keydown", ({ key, target, ctrlKey, metaKey }) => {
     searchInput.select();
   }
 });
-addEventListener("resize", () => {
-  for (const row of shownRows.values()) fitText(row.cells[0]);
-  scheduleRender();
-});
+addEventListener("resize", scheduleRender);
 addEventListener("hashchange", () => location.reload());
 setInterval(() => {
   if (performance.now() - lastInputTime < IDLE_TIMEOUT_MS) return;
@@ -148,13 +168,13 @@ setInterval(() => {
   scheduleRender();
 }, PAGE_INTERVAL_MS);
 
-if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localhost|127\.0\.0\.1|\[::1\])(:\d+)?$)/.test(url))) {
-  renderStatus("a token needs node=https://HOST:PORT, unless the node is on this machine");
-} else if (depot && nodeURLs.length > 0) {
+try {
+  if (!depot || nodeURLs.length === 0) throw new Error("the URL must end with #depot=NAME&node=https://HOST:PORT&token=TOKEN");
+  const store = new Client({ endpoints: nodeURLs, token: settings.get("token") ?? undefined });
   document.title = getElement("depot").textContent = `${depot.replace(/[{}]/g, "")} docks`;
   followPrefix({
-    nodeURLs,
-    token: settings.get("token") ?? "",
+    store,
+    nodeCount: nodeURLs.length,
     prefix,
     onDiff(shard, changes, isSnapshot) {
       parcels.applyDiff(shard, changes, isSnapshot, prefix.length);
@@ -162,6 +182,6 @@ if (settings.get("token") && !nodeURLs.every((url) => /^(https:|http:\/\/(localh
     },
     onStatus: renderStatus,
   });
-} else {
-  renderStatus("the URL must end with #depot=NAME&node=https://HOST:PORT&token=TOKEN");
+} catch (error) {
+  renderStatus(/** @type {Error} */ (error).message);
 }

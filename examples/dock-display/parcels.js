@@ -1,6 +1,7 @@
 // The page's copy of one depot's parcels. It has no DOM, so its cost does not depend on what is shown.
+import { isText } from "./rootdiff.js";
 
-/** @typedef {import("./follow.js").Change} Change */
+/** @typedef {import("./rootdiff.js").Change} Change */
 /** @typedef {{shard: number, id: string, status: string, dock: string, destination: string, updatedAt: Date | string, searchText: string}} Parcel */
 
 // More than a cell can show.
@@ -24,7 +25,9 @@ function formatField(field) {
 function parseTime(text) {
   if (/^\d{10}(\.\d+)?$/.test(text)) return new Date(1000 * Number(text));
   if (/^\d{13}(\.\d+)?$/.test(text)) return new Date(Number(text));
-  return ISO_TIME_PATTERN.test(text) && !Number.isNaN(Date.parse(text)) ? new Date(text) : text;
+  if (!ISO_TIME_PATTERN.test(text) || Number.isNaN(Date.parse(text))) return text;
+  // Date turns February 30 into a day of March.
+  return new Date(text.slice(0, 10)).getUTCDate() === Number(text.slice(8, 10)) ? new Date(text) : text;
 }
 
 /**
@@ -83,14 +86,14 @@ export class ParcelList {
       this.#needsSort ||= shardIDs.size > 0;
       shardIDs.clear();
     }
-    for (const { kind, key, key_base64, value = "(binary value)" } of changes) {
-      const id = key?.slice(prefixLength) ?? `base64:${key_base64}`;
+    for (const { kind, key, value } of changes) {
+      const id = key.slice(prefixLength);
       if (kind === "delete") {
         this.#parcelsByID.delete(id);
         shardIDs.delete(id);
       } else {
         if (!this.#parcelsByID.has(id)) this.#ids.push(id);
-        this.#parcelsByID.set(id, parseParcel(shard, id, value));
+        this.#parcelsByID.set(id, parseParcel(shard, id, isText(value) ? value : "(binary value)"));
         shardIDs.add(id);
       }
       this.#needsSort ||= kind !== "update";
@@ -105,13 +108,16 @@ export class ParcelList {
   }
 
   /**
-   * Returns the parcels that contain every word of query, in order of ID.
+   * Returns the parcels that contain every word of query, in order of ID, except that one whose ID is a word comes first.
    * @param {string} query
    */
   findParcels(query) {
     if (this.#needsSort) this.#sortIDs();
     const words = query.toLowerCase().split(/\s+/).filter(Boolean);
     const parcels = this.#ids.map((id) => /** @type {Parcel} */ (this.#parcelsByID.get(id)));
-    return words.length === 0 ? parcels : parcels.filter(({ searchText }) => words.every((word) => searchText.includes(word)));
+    if (words.length === 0) return parcels;
+    const matches = parcels.filter(({ searchText }) => words.every((word) => searchText.includes(word)));
+    const exactMatches = new Set(matches.filter(({ id }) => words.includes(id.toLowerCase())));
+    return [...exactMatches, ...matches.filter((parcel) => !exactMatches.has(parcel))];
   }
 }

@@ -1,4 +1,4 @@
-import type { ChangeBatch } from "./follow.js";
+import { fromBytes, toBytes, type ChangeBatch } from "rootdiff";
 import type { Repair } from "./reconcile.js";
 import { computeRoot, hashValue, type Entry } from "./tree.js";
 
@@ -9,7 +9,6 @@ const splitWords = (text: string) => new Set(text.toLowerCase().match(/[\p{L}\p{
 /** An in-memory inverted index of one shard's values, and the cursor that it corresponds to. */
 export class ShardIndex {
   cursor = "";
-  // Keys are arbitrary bytes. Latin-1, unlike UTF-8, decodes distinct keys to distinct strings.
   private documentsByKey = new Map<string, Document>();
   private documentsByWord = new Map<string, Set<Document>>();
 
@@ -22,7 +21,7 @@ export class ShardIndex {
   }
 
   applyRepair({ staleEntries, records, cursor }: Repair): void {
-    for (const { key } of staleEntries) this.removeDocument(key);
+    for (const { key } of staleEntries) this.removeDocument(fromBytes(key));
     for (const { key, value } of records) this.addDocument(key, value);
     this.cursor = cursor;
   }
@@ -37,35 +36,34 @@ export class ShardIndex {
     }
     for (const { kind, key, value } of batch.changes) {
       this.removeDocument(key);
-      if (kind !== "KIND_DELETE") this.addDocument(key, value);
+      if (kind !== "delete") this.addDocument(key, value);
     }
     this.cursor = batch.cursor;
   }
 
   /** Throws unless the indexed records have the root of batch. The cost is that of hashing every key. */
   verifyRoot({ shard, root }: ChangeBatch): void {
-    const actual = computeRoot(this.documentsByKey.values());
-    if (!actual.equals(root)) throw new Error(`shard ${shard}: expected root ${root.toString("hex")}, actual ${actual.toString("hex")}`);
+    const actual = computeRoot(this.documentsByKey.values()).toString("hex");
+    if (actual !== root) throw new Error(`shard ${shard}: expected root ${root}, actual ${actual}`);
   }
 
   /** Returns the keys whose values contain every word of query. */
   findKeys(query: string): string[] {
     const words = [...splitWords(query)];
     const candidates = [...(this.documentsByWord.get(words[0]) ?? [])];
-    return candidates.filter((document) => words.every((word) => document.words.has(word))).map(({ key }) => key.toString());
+    return candidates.filter((document) => words.every((word) => document.words.has(word))).map(({ key }) => fromBytes(key));
   }
 
-  private addDocument(key: Buffer, value: Buffer): void {
-    // Buffer.from copies the key, which would otherwise keep the whole message in memory.
-    const document = { key: Buffer.from(key), hash: hashValue(value), words: splitWords(value.toString()) };
-    this.documentsByKey.set(document.key.toString("latin1"), document);
+  private addDocument(key: string, value: string): void {
+    const document = { key: Buffer.from(toBytes(key)), hash: hashValue(toBytes(value)), words: splitWords(value) };
+    this.documentsByKey.set(key, document);
     for (const word of document.words) this.documentsByWord.set(word, (this.documentsByWord.get(word) ?? new Set()).add(document));
   }
 
-  private removeDocument(key: Buffer): void {
-    const document = this.documentsByKey.get(key.toString("latin1"));
+  private removeDocument(key: string): void {
+    const document = this.documentsByKey.get(key);
     if (!document) return;
-    this.documentsByKey.delete(key.toString("latin1"));
+    this.documentsByKey.delete(key);
     for (const word of document.words) {
       const documents = this.documentsByWord.get(word)!;
       documents.delete(document);

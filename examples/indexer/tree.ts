@@ -9,7 +9,7 @@ const MAX_ENTRY_COUNT = 64;
 
 const hashParts = (...parts: Uint8Array[]) => createHash("sha256").update(Buffer.concat(parts)).digest();
 
-export const hashValue = (value: Buffer) => hashParts(Uint8Array.of(0), value);
+export const hashValue = (value: Uint8Array) => hashParts(Uint8Array.of(0), value);
 
 export const computePriority = (level: number, key: Buffer) => hashParts(Uint8Array.of(2, level), key).readUInt32BE();
 

@@ -2,9 +2,11 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
+import { connect, createServer, type AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { pipeline } from "node:stream/promises";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -71,6 +73,22 @@ export class Cluster {
 
   get endpoints(): string {
     return this.liveNodes.map((node) => node.grpc_address).join(",");
+  }
+
+  get urls(): string[] {
+    return this.liveNodes.map((node) => `http://${node.http_address}`);
+  }
+
+  /** Returns the URL of a proxy for the first live node. Responses pass through transformResponse. */
+  async startProxy(context: TestContext, transformResponse = (chunks: AsyncIterable<Buffer>) => chunks): Promise<string> {
+    const proxy = createServer((downstream) => {
+      const [host, port] = this.liveNodes[0].http_address.split(":");
+      const upstream = connect(Number(port), host);
+      void Promise.allSettled([pipeline(downstream, upstream), pipeline(upstream, transformResponse, downstream)]);
+    });
+    await once(proxy.listen(0, "127.0.0.1"), "listening");
+    context.after(() => void proxy.close());
+    return `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
   }
 
   runCommand(...commandArguments: string[]): string {

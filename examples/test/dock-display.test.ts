@@ -7,7 +7,7 @@ import { createServer, request as createRequest, type RequestListener } from "no
 import type { AddressInfo } from "node:net";
 import { tmpdir } from "node:os";
 import { basename, extname, join } from "node:path";
-import { createInterface } from "node:readline";
+import { text as readText } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { chromium, type Page } from "playwright-core";
 import { binaryPath, Cluster, drawBasePort, repositoryDirectory, startProcess, waitUntil, type ClusterNode, type Operation } from "./cluster.js";
@@ -131,7 +131,7 @@ test("values are text, the token is scoped, and the banner reports a lost quorum
   let requestCount = 0;
   await page.route("http://node.invalid/**", (route) => (requestCount++, route.abort()));
   await page.goto(formatURL(["http://node.invalid"]));
-  await waitForBanner(page, /a token needs node=https/);
+  await waitForBanner(page, /would get the token unencrypted/);
   assert.equal(requestCount, 0);
 
   await page.goto(formatURL(undefined, "bergen"));
@@ -146,40 +146,44 @@ test("values are text, the token is scoped, and the banner reports a lost quorum
 test("a node kill in the middle of a diff resumes on another node without a repeated change", async (context) => {
   const { cluster, formatURL, writeParcels, waitUntilLive, listExpectedRows } = await startFixture(context);
   // The proxies count the changes that they forward, and kill the node after a batch that does not end its diff.
+  // Its next response stops in the middle, so the page must end that poll itself.
   let changeCount = 0;
+  // That count at the end of the last complete diff.
+  let completedChangeCount = 0;
   let isOffline = false;
   let killedNode: ClusterNode | undefined;
   let hasLeftKilledNode = false;
   const nodes = [...cluster.liveNodes];
   const proxyURLs = await Promise.all(nodes.map((node) =>
     startServer(context, (request, response) => {
+      if (node === killedNode && !hasLeftKilledNode && request.method === "POST") {
+        response.on("close", () => (hasLeftKilledNode = true));
+        return void response.writeHead(200, { "Access-Control-Allow-Origin": "*" }).write('{"batches":[{"truncated');
+      }
       if (isOffline) return void response.destroy();
       const upstream = createRequest(`http://${node.http_address}${request.url}`, { method: request.method, headers: request.headers });
-      response.on("close", () => upstream.destroy());
-      // An open stream goes silent instead of being reset, so that the page receives every counted change.
-      request.pipe(upstream.on("error", () => response.headersSent || response.destroy()));
-      upstream.on("response", (body) => {
-        response.writeHead(body.statusCode!, body.headers);
-        body.on("end", () => response.end());
-        createInterface({ input: body }).on("error", () => {}).on("line", (line) => {
-          if (isOffline || node === killedNode) return;
-          const batch = line.startsWith("data: ") ? JSON.parse(line.slice(6)) : {};
-          changeCount += batch.changes?.length ?? 0;
-          response.write(`${line}\n`);
-          if (!killedNode && batch.changes?.length > 0 && !batch.root) {
-            response.write('\ndata: {"truncated');
-            response.on("close", () => (hasLeftKilledNode = true));
-            cluster.killNode((killedNode = node));
-            isOffline = true;
-          }
-        });
+      request.pipe(upstream.on("error", () => response.destroy()));
+      upstream.on("response", async (body) => {
+        const text = await readText(body).catch(() => undefined);
+        if (isOffline || text === undefined) return void response.destroy();
+        const batches: { changes: unknown[]; root?: string }[] = (text && JSON.parse(text).batches) || [];
+        for (const { changes, root } of batches) {
+          changeCount += changes.length;
+          if (root) completedChangeCount = changeCount;
+        }
+        if (!killedNode && batches.at(-1)?.changes.length && !batches.at(-1)?.root) {
+          cluster.killNode((killedNode = node));
+          isOffline = true;
+        }
+        response.writeHead(body.statusCode!, body.headers).end(text);
       });
     }),
   ));
   await writeParcels(0, 100, "received");
   const page = await openPage(context, formatURL(proxyURLs));
   await waitUntilLive(page);
-  const rowsBeforeDiff = listExpectedRows();
+  // A node that has kept the page's session may first deliver a complete diff to an earlier root.
+  const rowsByChangeCount = new Map([[0, listExpectedRows()]]);
 
   const bannerTexts = await recordBannerTexts(page);
   const warnings: string[] = [];
@@ -187,17 +191,21 @@ test("a node kill in the middle of a diff resumes on another node without a repe
   isOffline = true;
   await waitForBanner(page, /waiting for the cluster/);
   await writeParcels(0, 50);
-  for (let index = 50; index < 1050; index += 100) await writeParcels(index, 100, "loaded", 4000);
+  rowsByChangeCount.set(50, listExpectedRows());
+  for (let index = 50; index < 1050; index += 100) {
+    await writeParcels(index, 100, "loaded", 4000);
+    rowsByChangeCount.set(index + 100, listExpectedRows());
+  }
   warnings.length = 0;
-  changeCount = 0;
+  changeCount = completedChangeCount = 0;
   isOffline = false;
   await waitUntil(() => assert.ok(hasLeftKilledNode, "the page is still on the killed node"));
   await waitForBanner(page, /waiting for the cluster/);
   const killedNodeURL = proxyURLs[nodes.indexOf(killedNode!)];
-  await waitUntil(() => assert.ok(warnings.some((text) => text.includes("no data") && text.includes(`(${killedNodeURL})`)), warnings.join("\n")));
+  await waitUntil(() => assert.ok(warnings.some((text) => text.includes(`${killedNodeURL}: no data`)), warnings.join("\n")));
   assert.equal((await bannerTexts.jsonValue()).length, 1, "the outage has one message");
-  assert.ok(changeCount > 0 && changeCount < 1050, `${changeCount} changes before the kill`);
-  assert.deepEqual(await readRows(page), rowsBeforeDiff);
+  assert.ok(changeCount > completedChangeCount && changeCount < 1050, `${changeCount} changes before the kill`);
+  assert.deepEqual(await readRows(page), rowsByChangeCount.get(completedChangeCount));
 
   isOffline = false;
   await waitUntilLive(page);
@@ -211,7 +219,7 @@ test("a resnapshot removes the parcels that were deleted during an outage", asyn
   const { shard } = await writeParcels(0, 10, "received");
   const page = await openPage(context, formatURL());
   await waitUntilLive(page);
-  await page.route("**/v1/follow*", (route) => route.abort());
+  await page.route("**/v1/poll*", (route) => route.abort());
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGSTOP");
   await waitForBanner(page, /waiting for the cluster/);
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGCONT");
@@ -240,7 +248,7 @@ test("a depot on every shard follows moves, and keeps the other shards' parcels 
   for (let index = 1; index < 60; index += 3) await moveParcel(index, "oslo", "hamburg");
   await waitUntilLive(page);
 
-  await page.route("**/v1/follow*", (route) => route.abort());
+  await page.route("**/v1/poll*", (route) => route.abort());
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGSTOP");
   await waitForBanner(page, /waiting for the cluster/);
   for (const { pid } of cluster.liveNodes) process.kill(pid, "SIGCONT");
@@ -260,7 +268,7 @@ test("demo --keep-running serves a page that survives the kill of its node", asy
   const page = await openPage(context, "about:blank");
   let nodeOrigin = "";
   page.on("response", (response) => {
-    if (response.url().includes("/v1/follow")) nodeOrigin = new URL(response.url()).origin;
+    if (response.url().includes("/v1/poll")) nodeOrigin = new URL(response.url()).origin;
   });
   await page.goto(url);
   async function waitForUpdate() {
@@ -310,6 +318,9 @@ test("20,000 parcels are paged and searchable, and odd values keep to one readab
   await page.clock.fastForward(70_000);
   await page.locator("#page", { hasText: /Page [2-9] of/ }).waitFor();
   assert.equal(await page.inputValue("#search"), "");
+  await page.click("#search");
+  await page.clock.fastForward(20_000);
+  assert.equal(await page.locator("#search:focus").count(), 1);
 });
 
 test("the page works over TLS, and names an untrusted CA and a server that is not a node", async (context) => {
@@ -363,11 +374,11 @@ test("behind a slow link the banner shows until the queued changes have arrived"
   const page = await openPage(context, formatURL([proxyURL]));
   await waitUntilLive(page);
 
-  // Each batch is caught up and crosses the link in 0.25 s, and heartbeats keep arriving between them.
+  // Each write crosses the link in 0.25 s. They have distinct keys, since a poll would skip the states of one.
   isSlow = true;
   for (let index = 0; await page.isHidden("#banner"); index++) {
     assert.ok(index < 100, "the page is live with 100 batches written, at about twice the link's rate");
-    await writeParcels(0, 1, `scan ${index}`, 4500);
+    await writeParcels(index, 1, `scan ${index}`, 4500);
     await page.waitForTimeout(80);
   }
   isSlow = false;
@@ -405,6 +416,23 @@ test("the page handles odd values, scanners, keyboards, tablets and wrong settin
     }
   });
 
+  await context.test("a scan replaces text that was typed without Enter", async () => {
+    await loadLivePage();
+    await page.keyboard.type("rec", { delay: 100 });
+    await page.click("#search");
+    await page.waitForTimeout(400);
+    await page.keyboard.type("FW000007\n");
+    assert.deepEqual(await readRows(page), [["FW000007", "received"]]);
+  });
+
+  await context.test("an exact ID comes first, and a search without a match says so", async () => {
+    await putValues({ "187": "number", "87": "number", "870": "number" });
+    await loadLivePage("87+number");
+    assert.deepEqual((await readRows(page)).map(([id]) => id), ["87", "187", "870"]);
+    await page.fill("#search", "nothing");
+    await page.getByText('No parcel matches "nothing"').waitFor();
+  });
+
   await context.test("a search matches every word in any field", async () => {
     await putValues({ wordA: '{"dock":3}', wordB3: '{"dock":4}', wordC: '{"dock":4}' });
     await loadLivePage("3+word");
@@ -422,18 +450,34 @@ test("the page handles odd values, scanners, keyboards, tablets and wrong settin
   });
 
   await context.test("updated_at is the right time or its own text", async () => {
-    const times = [1_592_222_400, 1_592_222_400_000, "2020-06-15T12:00:00Z", "shift 2", 7];
+    const times = [1_592_222_400, 1_592_222_400_000, "2020-06-15T12:00:00Z", "shift 2", 7, "2027-02-30T10:00:00Z"];
     await putValues(Object.fromEntries(times.map((time, index) => [`time${index}`, JSON.stringify({ updated_at: time })])));
     await loadLivePage("time");
     const texts = await page.locator("#parcels td:last-child").allTextContents();
     assert.match(texts[2], /Jun 2020/);
-    assert.deepEqual(texts, [texts[2], texts[2], texts[2], "shift 2", "7"]);
+    assert.deepEqual(texts, [texts[2], texts[2], texts[2], "shift 2", "7", "2027-02-30T10:00:00Z"]);
   });
 
   await context.test("a long ID shows in full", async () => {
     await putValues({ "00370123456789012345": "long", "JJD0000000000000000000000000000001": "long" });
     await loadLivePage("long");
     assert.deepEqual(await page.$$eval("#parcels td:first-child", (cells) => cells.map((cell) => cell.scrollWidth - cell.clientWidth)), [0, 0]);
+  });
+
+  await context.test("a long destination cuts no status or dock", async () => {
+    const destination = "Llanfairpwllgwyngyll ".repeat(9);
+    await putValues({
+      wide1: JSON.stringify({ status: "customs-held", dock: "D-10", destination, updated_at: new Date() }),
+      wideJJD0000000000000000000000000002: JSON.stringify({ status: "customs-cleared", dock: "D-11", destination }),
+    });
+    for (const [width, height] of [[1920, 1080], [768, 1024]]) {
+      await page.setViewportSize({ width, height });
+      await loadLivePage("wide");
+      await saveScreenshot(page, `columns-${width}`);
+      const cells = await page.$$eval("#parcels td:not(:nth-child(4))", (cells) => cells.map((cell) => [cell.scrollWidth - cell.clientWidth, parseFloat(getComputedStyle(cell).fontSize)]));
+      assert.ok(cells.length === 8 && cells.every(([cutWidth, fontSize]) => cutWidth === 0 && fontSize >= 14), JSON.stringify(cells));
+      assert.equal((await page.locator("#previous").boundingBox())!.y, (await page.locator("#next").boundingBox())!.y);
+    }
   });
 
   await context.test("an upright tablet has large text and buttons", async () => {
@@ -454,6 +498,12 @@ test("the page handles odd values, scanners, keyboards, tablets and wrong settin
   await context.test("the banner names each wrong address beside a lost quorum", async (subtest) => {
     const [node, ...pausedNodes] = cluster.liveNodes;
     const nodeURL = `http://${node.http_address}`;
+    for (const url of [node.http_address, `${nodeURL},${nodeURL}`, `${nodeURL}/v1`]) {
+      await loadPage(formatURL([url]));
+      await waitForBanner(page, new RegExp(`endpoint is "${url}"`));
+    }
+    await loadPage(formatURL().replace("token=", "token=%E2%80%8B"));
+    await waitForBanner(page, /token contains the character U\+200B/);
     await loadPage(formatURL([`http://${node.grpc_address}`]));
     await waitForBanner(page, new RegExp(`${node.grpc_address}: no answer.*HTTP port`));
     const otherOrigin = await servePage(subtest);
@@ -466,5 +516,6 @@ test("the page handles odd values, scanners, keyboards, tablets and wrong settin
     subtest.after(() => pausedNodes.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
     await loadPage(formatURL([nodeURL, otherServer]));
     await waitForBanner(page, new RegExp(`waiting for the cluster; ${otherServer}: this is not the HTTP address`));
+    assert.equal(await page.innerText("#summary"), "");
   });
 });

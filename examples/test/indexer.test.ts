@@ -4,7 +4,7 @@ import { copyFileSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
-import type { ChangeBatch } from "../indexer/follow.js";
+import type { ChangeBatch } from "rootdiff";
 import { ShardIndex } from "../indexer/shard-index.js";
 import { computePriority, computeRoot, hashValue } from "../indexer/tree.js";
 import { binaryPath, Cluster, drawBasePort, repositoryDirectory, startProcess, waitUntil, type Operation } from "./cluster.js";
@@ -33,8 +33,8 @@ test("roots match the vectors in docs/tree-format.md", () => {
 
 test("a wrong value or a skipped batch is rejected, and a snapshot replaces the index", () => {
   const createBatch = (previousCursor: string, cursor: string, key: string, value: string): ChangeBatch => ({
-    shard: 0, previousCursor, cursor, snapshotBegin: true, root: computeRoot([createEntry(key, "loaded")]),
-    changes: [{ kind: "KIND_ADD", key: Buffer.from(key), value: Buffer.from(value) }],
+    shard: 0, previousCursor, cursor, snapshotBegin: true, snapshotEnd: true, caughtUp: true, version: 1, root: computeRoot([createEntry(key, "loaded")]).toString("hex"),
+    changes: [{ kind: "add", key, value, oldValue: "", depth: 0, expired: false }],
   });
   const index = new ShardIndex();
   const [corrupted, valid] = [createBatch("", "a", "first", "lost"), createBatch("a", "b", "second", "loaded")];
@@ -62,7 +62,8 @@ test("the revocation lists in --cacert decide whether a node is trusted", async 
   }
   // The node keeps a CA file without revocations, as the holder of a leaked key would.
   copyFileSync(getPath("own/ca.crt"), getPath("node-ca.crt"));
-  const endpoint = `127.0.0.1:${drawBasePort()}`;
+  const port = drawBasePort();
+  const endpoint = `127.0.0.1:${port}`;
   startProcess(context, binaryPath, [
     "serve", "--listen", endpoint, "--data-dir", getPath("data"), "--marker-dir", getPath("marker"),
     "--cacert", getPath("node-ca.crt"), "--cert", getPath("own/127.0.0.1.crt"), "--key", getPath("own/127.0.0.1.key"),
@@ -74,7 +75,7 @@ test("the revocation lists in --cacert decide whether a node is trusted", async 
 
   async function expectOutput(caFileNames: string[], expected: RegExp) {
     writeFileSync(getPath("indexer-ca.crt"), Buffer.concat(caFileNames.map((name) => readFileSync(getPath(name)))));
-    const flags = ["--verify", "--endpoints", endpoint, "--cacert", getPath("indexer-ca.crt")];
+    const flags = ["--verify", "--endpoints", `https://127.0.0.1:${port + 1}`, "--cacert", getPath("indexer-ca.crt")];
     const { outputLines, errorLines } = startProcess(context, process.execPath, [...INDEXER_ARGUMENTS, ...flags], environment);
     await waitUntil(() => assert.match([...outputLines, ...errorLines].join("\n"), expected));
   }
@@ -110,7 +111,8 @@ test("two partitions reach every root through a node pause and a node kill", asy
     }
   }
   await writeRound(0);
-  const indexers = ["0/2", "1/2"].map((partition) => startIndexer(context, "--verify", "--endpoints", cluster.endpoints, "--partition", partition));
+  // Partition 1 knows only the two nodes that fail, so that it meets the faults.
+  const indexers = ["0/2", "1/2"].map((partition, index) => startIndexer(context, "--verify", "--endpoints", cluster.urls.slice(index).join(), "--partition", partition));
   async function waitForRoots() {
     const shards = await cluster.listShards();
     for (const [partitionIndex, { outputLines, errorLines }] of indexers.entries()) {
@@ -123,23 +125,25 @@ test("two partitions reach every root through a node pause and a node kill", asy
   }
   await waitForRoots();
 
-  // Partition 1 starts on the second node, and moves to the third.
+  // Whichever node partition 1 has started on, the first pause leaves it on the second node, and the second pause on the third.
   const [, pausedNode, killedNode] = cluster.liveNodes;
-  process.kill(pausedNode.pid, "SIGSTOP");
-  await writeRound(1);
-  await waitForRoots();
-  process.kill(pausedNode.pid, "SIGCONT");
-  assert.match(indexers[1].errorLines.join(), new RegExp(`${pausedNode.grpc_address}: no message`));
+  for (const [index, node] of [killedNode, pausedNode].entries()) {
+    process.kill(node.pid, "SIGSTOP");
+    await writeRound(index + 1);
+    await waitForRoots();
+    process.kill(node.pid, "SIGCONT");
+  }
+  assert.match(indexers[1].errorLines.join(), new RegExp(`${pausedNode.http_address}: no data`));
 
-  const writes = writeRound(2).then(() => writeRound(3));
-  const lineCount = indexers[1].outputLines.length;
+  const [lineCount, errorCount] = [indexers[1].outputLines.length, indexers[1].errorLines.length];
+  const writes = writeRound(3).then(() => writeRound(4));
   await waitUntil(() => assert.ok(indexers[1].outputLines.length > lineCount, "no new root"));
   cluster.killNode(killedNode);
   await writes;
   await waitForRoots();
-  assert.match(indexers[1].errorLines.join(), new RegExp(killedNode.grpc_address));
+  assert.match(indexers[1].errorLines.slice(errorCount).join(), new RegExp(killedNode.http_address));
 
-  const query = "round2 dock7";
+  const query = "round3 dock7";
   const actualKeys: string[] = [];
   for (const { child, outputLines } of indexers) {
     child.stdin.write(`${query}\n`);
@@ -155,7 +159,7 @@ test("an index whose cursor has expired is reconciled", async (context) => {
   const recordCount = 1000;
   const createPut = (_: unknown, index: number): Operation => ({ kind: "put", key: `{depot}${index}`, value: `${crypto.randomUUID()} loaded` });
   const { shard } = await cluster.writeBatch(Array.from({ length: recordCount }, createPut));
-  const { child, outputLines, errorLines } = startIndexer(context, "--verify", "--endpoints", cluster.endpoints);
+  const { child, outputLines, errorLines } = startIndexer(context, "--verify", "--endpoints", await cluster.startProxy(context));
   async function waitForRoot() {
     const { root, cursor } = (await cluster.listShards())[shard];
     await waitUntil(() => assert.match(outputLines.join(), new RegExp(root), errorLines.join("\n")));
@@ -163,7 +167,7 @@ test("an index whose cursor has expired is reconciled", async (context) => {
   }
   const cursor = await waitForRoot();
 
-  // The indexer reads from the first node, which must not deliver the changes to its socket.
+  // The indexer reads from the first node, which must not keep the changes for its next poll.
   child.kill("SIGSTOP");
   try {
     cluster.killNode(cluster.liveNodes[0]);

@@ -21,6 +21,7 @@ PHASE_PATTERNS = {
     "catch-up": r"s all-shards  |all-shards took",
     "steady": r"s steady  ",
     "capacity": r"s capacity \d+",
+    "storm": r"s storm  |storm took",
 }
 CPU_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 GAUGES = ["replicas", "leaders", "queueing_delay_seconds", "batch_window_seconds", "bulk_core_limit", "diff_queued_requests", "subscribers"]

@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"net/http"
-
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -14,6 +12,9 @@ import (
 // rights, clear TLS.Certificates and set Token.
 func (c *Cluster) GetClientConfig() client.Config {
 	config := client.Config{TLS: c.GetAdministratorTLS(), Dial: c.clientsHost.Dial}
+	if len(c.config.Zones) > 0 {
+		config.Zone = c.config.Zones[0]
+	}
 	for _, node := range c.ListNodes() {
 		config.Endpoints = append(config.Endpoints, node.GRPCAddress)
 	}
@@ -25,11 +26,6 @@ func (c *Cluster) NewClient() *client.Client {
 	store, err := client.New(c.GetClientConfig())
 	require.NoError(c.t, err)
 	return store
-}
-
-// NewHTTPClient returns an administrator's client for https:// and a node's HTTPAddress.
-func (c *Cluster) NewHTTPClient() *http.Client {
-	return &http.Client{Transport: c.newHTTPTransport(c.clientsHost)}
 }
 
 // ClientProcess is a program on its own host, which can be paused, killed and cut off, and has its own wall clock.

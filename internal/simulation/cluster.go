@@ -41,6 +41,8 @@ const (
 type Config struct {
 	NodeCount, ShardCount, ReplicaCount int
 	Retention, RepairGrace              time.Duration
+	// Sites has the site of each node, by index. The first is the primary site. An added node is in the site of the last.
+	Sites []string
 	// Zones are assigned to the nodes in turn.
 	Zones []string
 	// AllowsPanics makes the panic of a node only an exit. Otherwise it fails the test too, whatever the exit handler does.
@@ -134,6 +136,7 @@ func (c *Cluster) GetCheckOptions() check.Options {
 	options := check.Options{
 		Cluster: c, Seed: GetSeed(), Directory: c.directory, Progress: c.faultLog,
 		NodeCount: c.config.NodeCount, ShardCount: c.config.ShardCount, ReplicaCount: c.config.ReplicaCount, Retention: c.config.Retention,
+		HasSites: len(c.config.Sites) > 0,
 	}
 	options.Client.Dial = c.clientsHost.Dial
 	return options

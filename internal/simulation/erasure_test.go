@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/node/server"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/simulation/disk"
 )
 
@@ -105,4 +107,27 @@ func TestDeletedValueLeavesEveryFile(t *testing.T) {
 		require.Empty(t, listFiles(), "after a restart")
 		require.Equal(t, 200, w.countRecords("kept"))
 	})
+}
+
+// erase-1: the delay includes the lag of a root's expiry, which is largest in a shard with few entries.
+func TestQuietShardErasesWithinAShortDelay(t *testing.T) {
+	const erasureDelay = 5 * time.Second
+	for _, retention := range []time.Duration{6 * time.Second, 2 * time.Minute} {
+		t.Run(retention.String(), func(t *testing.T) {
+			RunTest(t, Options{}, func(t *testing.T) {
+				w := startExpiryWorkload(t, Config{NodeCount: 3, ShardCount: 1, Retention: retention,
+					ConfigureNode: func(_ int, config *server.Config) { config.ErasureDelay = erasureDelay }})
+				// The lifetimes vary the phase of each deletion, and the later writes keep roots that have not expired.
+				var searches sync.WaitGroup
+				for index := range 8 {
+					listFiles := w.deleteTracedValue(3*time.Second + time.Duration(index)*370*time.Millisecond)
+					searches.Go(func() {
+						time.Sleep(retention + wire.GetRetentionMargin(retention) + erasureDelay)
+						assert.Empty(t, listFiles(), "value %d", index)
+					})
+				}
+				searches.Wait()
+			})
+		})
+	}
 }

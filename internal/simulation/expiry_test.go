@@ -26,6 +26,8 @@ const (
 	certifiedJump = year / 2
 	// maxTimeError allows for the round trip with which a leader that has a wrong clock reads the others.
 	maxTimeError = 50 * time.Millisecond
+	// maxClockReadingAge is one heartbeat interval and its round trip, after which a leader has read the voters' clocks again.
+	maxClockReadingAge = 100*time.Millisecond + maxTimeError
 )
 
 type expiringValue struct {
@@ -195,17 +197,20 @@ func TestJumpOfAllClocksSuspendsExpiry(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		beforeJump := time.Now()
 		w.setAllClocks(certifiedJump)
-		w.putRecords("due", 20, time.Now())
+		// "kept" is due only by the jumped clock. "due" is due by the former time too, for every entry that can have the jump.
+		w.putRecords("kept/late", 20, beforeJump.Add(24*time.Hour))
+		w.putRecords("due", 20, beforeJump.Add(maxClockReadingAge))
 		time.Sleep(10 * time.Second)
 		w.InjectFaults(time.Second, "cluster_power_loss")
 		time.Sleep(10 * time.Second)
-		require.Equal(t, 220, w.countRecords(""))
+		require.Equal(t, 220, w.countRecords("kept"), "records that are due only by the jumped clock")
+		require.Equal(t, 20, w.countRecords("due"), "records that fell due after the jump")
 		require.EqualValues(t, 4, w.countSuspendedShards())
 
 		// Once the clocks are right, the time is set back, which ends the suspension.
 		w.setAllClocks(0)
 		time.Sleep(10 * time.Second)
-		require.Equal(t, 200, w.countRecords(""))
+		require.Equal(t, 220, w.countRecords(""))
 		_, err := w.store.ListShardsAt(t.Context(), beforeJump)
 		require.True(t, errors.Is(err, client.ErrResnapshotRequired), "%v", err)
 		_, err = w.store.ListShardsAt(t.Context(), time.Now())
@@ -215,10 +220,10 @@ func TestJumpOfAllClocksSuspendsExpiry(t *testing.T) {
 		w.setAllClocks(2 * time.Hour)
 		w.putRecords("due", 20, time.Now().Add(time.Hour))
 		time.Sleep(10 * time.Second)
-		require.Equal(t, 220, w.countRecords(""))
+		require.Equal(t, 240, w.countRecords(""))
 		w.addRule(0)
 		time.Sleep(10 * time.Second)
-		require.Equal(t, 200, w.countRecords(""))
+		require.Equal(t, 220, w.countRecords(""))
 		require.Zero(t, w.countSuspendedShards())
 	})
 }

@@ -61,6 +61,9 @@ func (c *Cluster) addNode() int {
 	if len(c.config.Zones) > 0 {
 		n.Zone = c.config.Zones[index%len(c.config.Zones)]
 	}
+	if len(c.config.Sites) > 0 {
+		n.Site = c.config.Sites[min(index, len(c.config.Sites)-1)]
+	}
 	c.nodes = append(c.nodes, n)
 	return index
 }
@@ -95,7 +98,7 @@ func (c *Cluster) newServerConfig(n *node) server.Config {
 	config := server.Config{
 		Environment:   &server.Environment{FS: n.disk, Listen: n.host.Listen, Dial: n.host.Dial, Host: host, GetDirectoryID: n.disk.GetDirectoryID},
 		DataDirectory: disk.DataDirectory, MarkerDirectory: markerDirectory,
-		ListenAddress: n.GRPCAddress, HTTPListenAddress: n.HTTPAddress, Zone: n.Zone, TLS: c.getCertificateFiles(nodeHost), Logger: n.newLogger(),
+		ListenAddress: n.GRPCAddress, HTTPListenAddress: n.HTTPAddress, Site: n.Site, Zone: n.Zone, TLS: c.getCertificateFiles(nodeHost), Logger: n.newLogger(),
 		// A small cache makes diffs read segment files.
 		CacheBytes: 16 << 20, MemoryLimitBytes: 1 << 30, ScrubPeriod: check.ScrubPeriod, RepairBytesPerSecond: 512 << 20,
 	}

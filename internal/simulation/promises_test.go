@@ -52,10 +52,10 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 
 func requirePassed(t *testing.T, report *check.Report) { require.True(t, report.Passed) }
 
-// listFaultsOfLightLoad omits the faults that a node notices only under a steady load.
+// listFaultsOfLightLoad omits the faults that a node notices only under a steady load, and those of sites.
 func listFaultsOfLightLoad() []string {
 	return slices.DeleteFunc(check.ListFaults(), func(kind string) bool {
-		return slices.Contains([]string{"stalled_reads", "stalled_flushes", "no_descriptors", "frozen_disk"}, kind)
+		return slices.Contains([]string{"stalled_reads", "stalled_flushes", "no_descriptors", "frozen_disk"}, kind) || slices.Contains(check.ListSiteFaults(), kind)
 	})
 }
 
@@ -75,6 +75,10 @@ func TestPromisesHold(t *testing.T) {
 			faults: []string{"cluster_power_loss", "power_loss_after_kill", "power_loss_in_repair", "power_loss_in_move", "failed_sync"},
 		},
 		"lost_quorum": {duration: 50 * time.Second, faults: []string{"lost_quorum", "kill"}, loadDivisor: 8},
+		"sites": {
+			cluster: Config{NodeCount: 8, ShardCount: 3, Sites: strings.Split("aaaabbbb", "")}, duration: 65 * time.Second, loadDivisor: 8,
+			faults: append(check.ListSiteFaults(), "cluster_reboot", "empty_disk"),
+		},
 		"zones": {
 			cluster:  Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, RepairGrace: 5 * time.Second},
 			duration: 80 * time.Second, faults: []string{"zone_loss_in_move"}, loadDivisor: 8,

@@ -21,6 +21,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/server"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/simulation/disk"
 )
 
@@ -217,5 +218,50 @@ func TestRecoverWhileANodeAndAMemberAreCutOff(t *testing.T) {
 			require.True(t, node.IsLive, "node %d", node.Id)
 		}
 		time.Sleep(10 * time.Second)
+	})
+}
+
+// The shard passes to a member in entries that the recovery loses, and that member hangs in its handler.
+func TestRecoverKeepsAnExclusiveShardFromASecondMember(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		l := newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1})
+		l.putKey("a", "1")
+		var batchCounts [3]atomic.Int32
+		follow := func(ctx context.Context, store *client.Client, index int) error {
+			options := client.FollowOptions{Group: "copy", GroupMember: fmt.Sprint(index), StoreCursors: true, AllowResnapshot: true, OnError: func(error) {}}
+			return store.Follow(ctx, options, func(ctx context.Context, _ *client.Batch) error {
+				if batchCounts[index].Add(1); index == 1 {
+					<-ctx.Done()
+				}
+				return nil
+			})
+		}
+		startMember := func(index int) *ClientProcess {
+			return l.cluster.StartClientProcess(func(config client.Config) {
+				store, err := client.New(config)
+				require.NoError(t, err)
+				t.Errorf("Follow ended: %v", follow(context.Background(), store, index))
+			})
+		}
+		waitForBatch := func(index int) {
+			require.Eventually(t, func() bool { return batchCounts[index].Load() > 0 }, time.Minute, 100*time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		require.ErrorIs(t, follow(ctx, l.store, 0), context.DeadlineExceeded)
+		time.Sleep(time.Second)
+		l.cluster.GetNetwork().Partition(l.lost, l.survivors)
+		l.putKey("a", "2")
+		hung := startMember(1)
+		waitForBatch(1)
+		l.cluster.GetNetwork().Isolate(hung.Party)
+		l.killLostNodes()
+		l.requireRecovery()
+		startMember(2)
+		time.Sleep(15 * time.Second)
+		require.Zero(t, batchCounts[2].Load(), "two members have the shard")
+		hung.Kill()
+		require.NoError(t, l.removeConsumer(l.survivors[0], "copy", wire.UnknownMemberID))
+		waitForBatch(2)
 	})
 }

@@ -115,6 +115,14 @@ func (l *quorumLoss) confirmDisk(nodeID uint32) {
 	}))
 }
 
+// removeConsumer removes a member, or the whole group if member is empty.
+func (l *quorumLoss) removeConsumer(index int, group, member string) error {
+	return l.callNode(index, func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+		_, err := admin.RemoveConsumer(ctx, &rootdiffv1.RemoveConsumerRequest{Name: group, Member: member})
+		return err
+	})
+}
+
 // callRecover makes one call to a random survivor.
 func (l *quorumLoss) callRecover(request *rootdiffv1.RecoverRequest) (response *rootdiffv1.RecoverResponse, err error) {
 	err = l.callNode(l.survivors[rand.IntN(len(l.survivors))], func(ctx context.Context, admin rootdiffv1.AdminClient) (err error) {
@@ -349,12 +357,13 @@ func TestRecoverKeepsSurvivingCursorsAndRefusesLostOnes(t *testing.T) {
 	})
 }
 
-// The member has applied a lost value, and ends before the cluster has stored that cursor.
+// The member has applied a lost value, and ends before the cluster has stored that cursor. Without a standby site, StandbyOnly
+// changes nothing about that, whether it is set before or after the recovery.
 func TestRecoverRefusesAStoredCursorThatTrailsItsSink(t *testing.T) {
-	RunTest(t, Options{}, func(t *testing.T) {
+	RunTest(t, Options{SeedCount: 2}, func(t *testing.T) {
 		l := newSingleShardLoss(t, Config{NodeCount: 5, ShardCount: 1})
 		l.putKey("a", "1")
-		options := client.FollowOptions{Group: "billing", GroupMember: "only", StoreCursors: true, OnError: func(error) {}}
+		options := client.FollowOptions{Group: "billing", GroupMember: "only", StoreCursors: true, StandbyOnly: GetSeed()%2 == 0, OnError: func(error) {}}
 		var mutex sync.Mutex
 		copied := &shardCopy{values: map[string]string{}, versions: map[string]uint64{}}
 		getValue := func() string {
@@ -388,6 +397,11 @@ func TestRecoverRefusesAStoredCursorThatTrailsItsSink(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
+		if !options.StandbyOnly {
+			options.StandbyOnly = true
+			require.ErrorIs(t, follow(ctx, l.store), client.ErrConditionFailed)
+			options.StandbyOnly = false
+		}
 		require.ErrorIs(t, follow(ctx, l.store), client.ErrResnapshotRequired)
 		options.AllowResnapshot = true
 		require.ErrorIs(t, follow(ctx, l.store), context.DeadlineExceeded)

@@ -1,4 +1,4 @@
-# K1: A member applies a late batch and dies (partly fixed)
+# K1: A member applies a late batch and dies
 
 - **Found by:** A developer of the project (a model), from the design; an independent tester (a model) reproduced it.
 - **Symptom:** The shared copy kept an older value than the store.

@@ -1,4 +1,4 @@
-# K10 (open): a power loss beside a dead node stalls their shards
+# K10: a power loss beside a dead node stalls their shards (limit of the failure model)
 
 - **Found by:** the design of restart recovery (a model).
 - **Symptom:** two of three replicas run, and take no write until the third returns or the operator confirms the disk.

@@ -1,4 +1,4 @@
-# K19: relays that reach no replica delayed a healthy one
+# K19: relays that reach no replica delayed a healthy one (partly open)
 
 - **Found by:** a review of the project's code and notes (a model); an independent tester (a model) reproduced it on real processes.
 - **Symptom:** With up to 7 relays cut off together, subscribers were up to 23.5 s late.

@@ -1,4 +1,4 @@
-# K21: a store with an unreadable file was no repair source
+# K21: a store with an unreadable file was no repair source (fixed up to a limit of the failure model)
 
 - **Found by:** a review of the repair, and an independent tester of the storage engine (a model).
 - **Symptom:** A closed store whose only run was missing could not be opened for reading. Damaged trailers and other missing files already got placeholders.

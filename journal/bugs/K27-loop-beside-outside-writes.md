@@ -1,4 +1,4 @@
-# K27: a write-back loop escapes the depth limit (partly fixed)
+# K27: a write-back loop escapes the depth limit (fixed up to a limit of the failure model)
 
 - **Found by:** a review of the project's code and notes (a model); an independent tester (a model) reproduced it on real processes.
 - **Symptom:** A handler that passes on a batch's or doorbell's depth made 100 write-backs while outside writes continued. A delete in a long diff had depth 0, and so had a

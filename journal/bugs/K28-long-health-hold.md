@@ -1,4 +1,4 @@
-# K28: a recovered node stayed unhealthy for minutes
+# K28: a recovered node stayed unhealthy for minutes (partly open)
 
 - **Found by:** a review of the project's code (a model); an independent tester of recorded histories (a model) showed it on real processes.
 - **Symptom:** After four stalls of 8 s, `/readyz` failed for 3, 10, 34 and over 70 s.

@@ -1,4 +1,4 @@
-# K30: a root expires in the receive buffer (fixed for Go, open for gRPC and HTTP)
+# K30: a root expires in the receive buffer (fixed up to a limit of the failure model)
 
 - **Found by:** a review of the project's code and notes (a model); an independent tester (a model) reproduced it on real processes.
 - **Symptom:** With a retention of 5 s, a subscriber that did not read for 20 s stayed connected, and its first root got `resnapshot`.

@@ -1,4 +1,4 @@
-# K8, K12: A cut-off node accepts a revoked token, and later refuses valid ones (partly open)
+# K8, K12: A cut-off node accepts a revoked token, and later refuses valid ones
 
 - **Found by:** reviewers of security (a model).
 - **Symptom:** A cut-off node that restarted accepted a revoked token for 10 more minutes. A node confirmed a revocation that a crash could still undo. A revoked certificate made the CLI exit with 5, which means "try again".

@@ -1,4 +1,4 @@
-# app3-1, app3-7: the metadata leader lost the reports of a short run (app3-7 is partly open)
+# app3-1, app3-7: the metadata leader lost the reports of a short run
 
 - **Found by:** an independent tester of the clients and connectors (a model).
 - **Symptom:** A held consumer's cursors got `resnapshot` if the metadata leader stopped within 10 s of a second process's run (app3-1), or within a second of a return (app3-7).

@@ -6,3 +6,4 @@
 - **Fix:** It recognizes hints, JSON errors and logged warnings too, and removes a partial line that only diagnostics follow.
 - **Test:** `TestFollowAppendsAfterTheLastCompleteLine`.
 - **Cost:** Those diagnostics are removed with the line.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

@@ -7,3 +7,4 @@
 - **Limits:** A member that dies first, or a consumer that applies a batch after its handler call or stream has ended, reports nothing (K1). Nor does a member that the old cluster still answers after the batch.
 - **Test:** `TestLateBatchOfAReplacedClusterIsRepaired`.
 - **Cost:** After a restore, each member that joins late can repeat those snapshots once.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

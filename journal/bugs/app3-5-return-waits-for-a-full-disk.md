@@ -6,3 +6,4 @@
 - **Fix:** Exactly the heartbeats within one heartbeat timeout of the return wait. That also covers a second member, which was answered while the record was in flight. After that second a group has the guarantee of a named consumer ([app3-7](app3-1-new-reporter-is-unsaved.md)).
 - **Test:** `TestReturnWaitsForItsCommitForOneHeartbeatTimeout`, `TestSecondMemberWaitsForTheCommitOfTheReturn`. With full disks, the group now gets its keys in 1.1 s.
 - **Cost:** That second.
+- **Resolution:** The tests were deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

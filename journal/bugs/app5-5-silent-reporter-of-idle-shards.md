@@ -7,3 +7,4 @@
   The log's entries and their effects are unchanged. A metadata leader of an earlier release still removes the records.
 - **Test:** `TestSilentReportersStayHeldInOneRecord`.
 - **Cost:** An instance keeps one more reporter for as long as it is listed. That takes one of a shard's four held ranges, so the later ones are merged one restart earlier.
+- **Resolution:** The test was deleted in the change to [slots](../slots.md).

@@ -6,3 +6,4 @@
 - **Fix:** If the cluster has changed, the error says to import the whole input again.
 - **Test:** `TestImportAdvisesNoStartLineAfterItsClusterIsReplaced`.
 - **Cost:** None.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

@@ -5,3 +5,4 @@
 - **Cause:** A run did not look at the end of its output file.
 - **Fix:** `follow`, `watch` and `diff` remove a partial stream line and terminate any other. A record lock keeps that from another member's write.
 - **Test:** `TestFollowAppendsAfterTheLastCompleteLine`.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

@@ -8,3 +8,4 @@
   success with its earlier records in the old one.
 - **Tests:** `TestFirstCallAfterAReplacementUsesTheNewCluster`, `TestAsynchronousWritesOfAnIdleClientMoveToTheNewCluster`, `TestPinnedWritesStayOutOfTheNewCluster`.
 - **Cost:** one topology request before a call returns `ErrResnapshotRequired` without having delivered anything; a counter and 8 bytes per asynchronous write (not measured).
+- **Resolution:** The tests were deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

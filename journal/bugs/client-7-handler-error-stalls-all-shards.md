@@ -1,4 +1,4 @@
-# client-7: one handler error stopped every shard behind the slowest handler
+# client-7: one handler error stopped every shard behind the slowest handler (partly open)
 
 - **Found by:** an independent tester of the Go client (a model).
 - **Symptom:** six shards got no batch for 17.8 s while a handler call of 20 s ran.

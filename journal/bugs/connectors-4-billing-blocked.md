@@ -1,4 +1,4 @@
-# connectors-4: A paused billing instance blocked its successor
+# connectors-4: A paused billing instance blocked its successor (fixed up to a limit of the failure model)
 
 - **Found by:** An independent tester of the connectors (a model).
 - **Symptom:** Deliveries stayed uncharged after an instance was stopped inside a transaction.

@@ -1,4 +1,4 @@
-# connectors-5: A lost member under back-pressure kept its shards
+# connectors-5: A lost member under back-pressure kept its shards (partly open)
 
 - **Found by:** An independent tester of the connectors (a model).
 - **Symptom:** It was replaced after 2 minutes instead of 3 s.

@@ -6,3 +6,4 @@
 - **Fix:** A confirmation that changes a cursor is committed before its answer.
 - **Test:** `TestAcknowledgedConfirmationSurvivesTheCoordinator`.
 - **Cost:** One metadata commit per batch of confirmations, which concurrent callers share. Not measured.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

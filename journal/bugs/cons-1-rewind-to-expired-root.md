@@ -9,3 +9,4 @@
 - **Test:** `TestUnconfirmedBatchRewindsOnlyToARetainedRoot`. On three nodes with a retention of 60 s, the sequence above passed on 46be621, failed on d9cecc4 and passed with
   the fix.
 - **Cost:** A late batch that is never confirmed stays unrepaired in that case, as in 46be621. One more field per former lease, which earlier releases ignore.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

@@ -7,3 +7,4 @@
 - **Fix:** A further former lease must leave part of each limit to cursors, and a cursor may evict the former leases of its shard.
 - **Test:** `TestFormerLeasesLeaveSpaceForConfirmedCursors`. Not run on real processes.
 - **Cost:** The shared limit rises from 32 to 48 MiB per metadata replica, so that leases keep at least the space that they had in all.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

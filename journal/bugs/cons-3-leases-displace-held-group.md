@@ -8,3 +8,4 @@
 - **Test:** `TestFormerLeasesLeaveSpaceForThoseOfAHeldGroup`. Not run on real processes.
 - **Cost:** A group without a hold keeps 1.4 MB of former leases instead of 2 MiB, which still is 16 per shard at 512 shards. Held groups share their reserve of about 4 MB per
   credential.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

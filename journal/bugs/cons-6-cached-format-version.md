@@ -10,3 +10,4 @@
   real node, and rewrite the first topology.
   In a real rolling upgrade from 46be621, a running member settled its leases in 0 of 3 runs before the fix, and in 3 of 3 with it.
 - **Cost:** One field per answer. Until the switch, a client with a long filter asks for the topology about once per second.
+- **Resolution:** The tests were deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

@@ -7,3 +7,4 @@
 - **Fix:** It loads the last printed cursor of each shard.
 - **Test:** `TestRunningFollowClearsTheShardsThatARestoreRemoves`, on real processes.
 - **Cost:** None.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

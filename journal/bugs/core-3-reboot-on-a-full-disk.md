@@ -6,3 +6,4 @@
 - **Fix:** The file now records that they are verified. The start only deletes it, and a goroutine of its own writes it.
 - **Test:** `TestStartFromAPossiblyOldDiskCreatesNoFile`.
 - **Cost:** The first start after an upgrade has no such file, so for the token lease it counts as a reboot.
+- **Resolution:** The test was deleted in the change to [the disk proof](../disk-proof.md).

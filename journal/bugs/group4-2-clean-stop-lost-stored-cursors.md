@@ -6,3 +6,4 @@
 - **Fix:** The coordinator replicates the cursors of the member's shards before it answers that heartbeat.
 - **Test:** `TestLastHeartbeatReplicatesTheStoredCursors`.
 - **Cost:** One metadata commit when a member with stored cursors stops. The member still waits at most 1 s for it.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

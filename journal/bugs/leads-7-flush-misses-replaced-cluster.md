@@ -6,3 +6,4 @@
 - **Fix:** one mutex covers the swap and the abort, and `Flush` and `Close` read the cluster under it.
 - **Test:** `TestFlushWaitsForTheWritesOfAReplacedCluster`.
 - **Cost:** None measured.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

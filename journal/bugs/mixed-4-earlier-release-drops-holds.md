@@ -6,3 +6,4 @@
 - **Fix:** A stored state below the latest format version is not confirmed, and so expires nothing, until the node has fetched the whole state. A more complete state replaces one of the same version, and one with a lower format version replaces none.
 - **Tests:** `TestStateSavedByEarlierReleaseIsFetchedAgain`.
 - **Cost:** During an upgrade, a restarted node asks for the whole state until the leader records a heartbeat.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

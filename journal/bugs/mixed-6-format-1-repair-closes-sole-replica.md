@@ -5,3 +5,4 @@
 - **Cause and fix:** those of operations-15. The replica asked for a rebuild that no peer could give.
 - **Test:** `TestUpgradedSoleReplicaWithUnreadDamageKeepsServing`.
 - **Cost:** none beyond that of operations-15.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -5,3 +5,4 @@
 - **Cause:** Only the leader checked the format version, and `Unimplemented` counted as a lost response.
 - **Fix:** The forwarding node checks the version of a token request, and `Unimplemented` becomes `unavailable`.
 - **Tests:** `TestNewCommandsAreUnavailableBesideAnEarlierRelease`.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -6,3 +6,4 @@
 - **Fix:** the replica asks for that rebuild only after a peer has verified all its files. Otherwise it keeps serving, and is repaired once its peers are upgraded. `safe-to-stop` allows that.
 - **Test:** `TestUpgradeWithUnreadDamageKeepsServing`.
 - **Cost:** beside peers on 0.1.0, damage lasts until one of them is upgraded.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

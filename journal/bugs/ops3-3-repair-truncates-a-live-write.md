@@ -7,3 +7,4 @@
 - **What remains:** After a killed or failed write, a member of an earlier release can append between the last size check and the truncation, and lose that batch. It would also continue the partial line (usr-2), which only its upgrade fixes. A `follow` of 0.1.0 can lose lines without any fault: [tcmd-1](tcmd-1-repair-removes-a-split-line.md).
 - **Test:** `TestLineFileKeepsTheBatchesOfAWriterWithoutTheLock`.
 - **Cost:** Two system calls per partial line.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

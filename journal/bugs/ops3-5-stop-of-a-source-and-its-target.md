@@ -6,3 +6,4 @@
 - **Fix:** It also covers the present voters with the stopping targets. The promotion of a target that keeps running adds a vote, and cannot cost the quorum.
 - **Test:** `TestStopReasonsCoverThePromotionOfAStoppingTarget`.
 - **Cost:** The stop of a zone waits for the moves within it.
+- **Resolution:** The test was deleted in the change to [joint consensus](../joint-consensus.md).

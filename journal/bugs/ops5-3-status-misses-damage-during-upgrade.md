@@ -7,3 +7,4 @@
 - **Test:** `TestStatusOfFirstReleaseLeaderNamesADamagedReplica`, `TestStatusOfFirstReleaseLeaderNamesAnUnhealthyNode` and `TestStatusOfFirstReleaseLeaderInALargeClusterWithASilentNode`.
 - **Cost:** Under a 0.1.0 leader, each `status` opens a connection to every live node and takes up to 2 s longer. For a node that does not answer in time, the leader's description stands.
   A 0.1.0 node that the command is pointed at still answers without these problems.
+- **Resolution:** The tests were deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -1,4 +1,4 @@
-# rec5-1 (open): a power loss beside a disk from before a move stalls the moved shards
+# rec5-1: a power loss beside a disk from before a move stalls the moved shards (limit of the failure model)
 
 - **Found by:** an independent tester of the core (a model), in a recorded history.
 - **Symptom:** A node returns with a disk image from before it received a replica, while another voter of that shard reboots. Every node is live, but the shard has no leader until `node confirm-disk`. No write is lost. `status` names the awaited node, but omits its hint at `confirm-disk`. 46be621 does the same.

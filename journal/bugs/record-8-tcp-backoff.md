@@ -1,4 +1,4 @@
-# record-8: an open watch resumed 12 s after healing
+# record-8: an open watch resumed 12 s after healing (partly open)
 
 - **Found by:** an independent tester of recorded client histories (a model).
 - **Symptom:** An HTTP watch that stayed connected through a cut of 15 s got the latest root after 11.7 s.

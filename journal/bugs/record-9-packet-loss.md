@@ -1,4 +1,4 @@
-# record-9: subscribers were late after packet loss
+# record-9: subscribers were late after packet loss (partly open)
 
 - **Found by:** an independent tester of recorded client histories (a model).
 - **Symptom:** After 12 s of 60% loss, about 20 of 120 deliveries were late, by up to 9.5 s.

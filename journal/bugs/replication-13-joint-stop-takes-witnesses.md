@@ -5,3 +5,4 @@
 - **Cause:** the 10 s were measured at the end of the stop, after the flushes.
 - **Fix:** they are measured at its start. A node also announces its stop to learners.
 - **Test:** `TestSlowStopOfAClusterTakesNoWitnesses`.
+- **Resolution:** The test was deleted in the change to [the disk proof](../disk-proof.md).

@@ -1,4 +1,4 @@
-# replication-9: with one replica, losing a move's target lost the shard
+# replication-9: with one replica, losing a move's target lost the shard (fixed up to a limit of the failure model)
 
 - **Found by:** an independent tester of the replicated core (a model).
 - **Symptom:** the target's disk was replaced while it copied the history. The intact source had no quorum again.

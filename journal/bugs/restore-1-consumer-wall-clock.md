@@ -7,3 +7,4 @@
   has lasted long enough. The displayed lag of an offline consumer can still be off by the difference between two leaders' clocks.
 - **Test:** `TestConsumerRecordsSurviveLeadersWithDifferentClocks`.
 - **Cost:** After a failover, ranges end later and expired consumers stay listed for longer.
+- **Resolution:** The test was deleted in the change to [slots](../slots.md).

@@ -1,4 +1,4 @@
-# restore-6: an upgrade with little free space stops writes
+# restore-6: an upgrade with little free space stops writes (partly open)
 
 - **Found by:** an independent tester of restores and upgrades (a model).
 - **Symptom:** After an upgrade from 0.1.0 on disks of 700 MiB with 15 to 26% free, writes got `disk_full`.

@@ -8,4 +8,4 @@
 - **Related:** A reconnected old process does not exit. It and its successor supersede each other's peer streams, and `status` showed the node as unhealthy 40 s later.
 - **Workaround:** Stop the old process before replacing it.
 - **Test:** `TestRevocationWaitsForTheLeaseOfAReplacedProcess`.
-- **Resolution:** a change of the disk ID starts that wait, in a cluster that has ever had a token. The revocation is in force meanwhile, and only its exit code is 7, so no declaration was added. The related disturbance is open.
+- **Resolution:** a change of the disk ID starts that wait, in a cluster that has ever had a token. The revocation is in force meanwhile, and only its exit code is 7, so no declaration was added. The metadata leader now ends a process with another disk ID than the registered one, if its successor answers at their address: `TestReplacedProcessExitsWhenItReconnects`.

@@ -7,3 +7,4 @@
   buffer still count as applied. [app5-3](app5-3-hold-passes-the-readers-cursor.md) makes the hold cover them.
 - **Test:** `TestNamedFollowDoesNotConfirmUnreadLines`.
 - **Cost:** as for cli-3 and cli-11; not measured.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

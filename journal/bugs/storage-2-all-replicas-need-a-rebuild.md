@@ -1,4 +1,4 @@
-# storage-2: one bit flip per replica stopped a shard permanently
+# storage-2: one bit flip per replica stopped a shard permanently (fixed up to a limit of the failure model)
 
 - **Found by:** an independent tester of the storage engine (a model).
 - **Symptom:** With a damaged idempotency file or state block on each replica, all of them closed and waited for a leader.

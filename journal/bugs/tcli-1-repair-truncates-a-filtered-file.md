@@ -6,3 +6,4 @@
 - **Fix:** Both are required, and a process truncates its own failed write.
 - **Test:** `TestFollowAppendsAfterTheLastCompleteLine`.
 - **Cost:** Part of usr-1 is open again. Filtered lines between a cursor line and a killed batch of the same shard would still be removed.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

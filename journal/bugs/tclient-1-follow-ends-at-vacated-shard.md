@@ -6,3 +6,4 @@
 - **Fix:** With `LoadCursors`, only loaded cursors are used.
 - **Test:** `TestRunningFollowLoadsItsCursorsBeforeItClearsRemovedShards`.
 - **Cost:** None known.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

@@ -6,3 +6,4 @@
 - **Fix:** That of tclient-1.
 - **Test:** `TestRunningMirrorDropsTheShardsOfAReplacedCluster`.
 - **Cost:** None known.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

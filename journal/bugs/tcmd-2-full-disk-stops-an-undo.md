@@ -6,3 +6,4 @@
 - **Fix:** The undo prints a notice and continues without the log.
 - **Test:** `TestUndoRevertsIfTheUndoLogIsUnwritable`.
 - **Cost:** A repetition of that undo knows nothing of it.
+- **Resolution:** The test was deleted in the change to [operations](../bulk-commands.md).

@@ -6,3 +6,4 @@
 - **Fix:** It is written afterwards.
 - **Test:** `TestRefusedUndoDoesNotChangeTheUndoLog`.
 - **Cost:** None.
+- **Resolution:** The test was deleted in the change to [operations](../bulk-commands.md).

@@ -7,3 +7,4 @@
 - **What remains:** An undo that counts no keys fences without asking. If writes applied in between, it asks afterwards. Another writer's change during the prompt is reverted if it equals an unacknowledged write, as in [cli-1](cli-1-undo-reverts-skipped-keys.md). After an interrupted command, keys that changed during the prompt are not counted as skipped.
 - **Test:** `TestRefusedUndoFencesNoWrite`, `TestUndoRevertsOnlyLateWritesAmongTheChangesDuringItsPrompt`.
 - **Cost:** After an interrupted command, one more listing and up to four short diffs per shard.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above.

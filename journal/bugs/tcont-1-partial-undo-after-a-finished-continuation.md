@@ -1,4 +1,4 @@
-# tcont-1: an interrupted undo causes a partial undo after a finished continuation (open)
+# tcont-1: an interrupted undo causes a partial undo after a finished continuation
 
 - **Found by:** an independent tester of continued bulk commands (a model). The fix of [tredo-3](tredo-3-continuation-invalidates-the-undo-log.md) caused it, and stays because that bug deleted other writers' data.
 - **Symptom:** An import and its undo are interrupted, and the import is finished with the same undo file. After a second import and its undo, an undo of the first left 520 of 1,000 keys unreverted. It counts them, warns and exits with 0.

@@ -7,3 +7,4 @@
 - **What remains:** A key that returns to a write that no undo has reverted is [usr-4](usr-4-undo-reverts-keys-that-changed-back.md) or [tcmd-7](tcmd-7-repeated-undo-reverts-a-skipped-key.md).
 - **Test:** `TestUndoRestoresForeignWriteThatEqualsARevertedOne` and the other tests in `test/cli/undo_foreign_write_test.go`.
 - **Cost:** One more diff with old values per shard for each earlier undo, whose reverted keys are held in memory. A repeated undo of a million keys on 4 shards took 9.4-10.1 s and 596-637 MB, instead of 5.8-6.7 s and 457-482 MB (shared cores). [tredo-2](tredo-2-interrupted-undo-excludes-unreached-keys.md) is wider for a key that the input has twice: if an interrupted undo did not reach it, and another command and its undo changed it, the next undo leaves or restores an imported value. That history is the same as this bug's.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above.

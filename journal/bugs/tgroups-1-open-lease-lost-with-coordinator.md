@@ -7,3 +7,4 @@
 - **Fix:** A former lease has a replicated flag from the first such heartbeat until its rewind. A new coordinator rewinds for each flagged lease that no heartbeat names within 4 s.
 - **Tests:** `TestOpenLeaseOutlivesTheCoordinator`; `TestLaterCoordinatorRepeatsNoRewindForADisconnectedStream` guards against a second rewind. Both sequences pass on three nodes.
 - **Cost:** One metadata commit when a member first names a lost lease. Only format version 3 has such heartbeats.
+- **Resolution:** The tests were deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

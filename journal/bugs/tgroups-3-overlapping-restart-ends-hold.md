@@ -9,3 +9,4 @@
 - **Tests:** `TestOverlappingRestartKeepsTheHoldOfAnotherProcess`; `TestRestartsOfOneProcessHoldNothingExtra` guards the usual case.
 - **Cost:** Where several processes share a name, a restart usually keeps the roots at which that process stopped, up to the limit. One more field per reporter, which earlier
   releases ignore.
+- **Resolution:** The tests were deleted in the change to [slots](../slots.md).

@@ -7,3 +7,4 @@
 - **Fix:** In those three cases the shard's progress stores the bound.
 - **Test:** `TestCursorAgeOutlivesSeveralCoordinators`.
 - **Cost:** One more field per shard of a group, which earlier releases ignore.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

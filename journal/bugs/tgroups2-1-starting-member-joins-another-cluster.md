@@ -6,3 +6,4 @@
 - **Fix:** It also uses the format version of the topology.
 - **Test:** `TestStartingMemberIgnoresAnotherClusterOfAnEarlierRelease`.
 - **Cost:** None.
+- **Resolution:** The test was deleted in the change to [a client that never changes its cluster](../cluster-identity.md).

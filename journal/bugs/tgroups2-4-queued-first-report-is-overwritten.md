@@ -7,3 +7,4 @@
 - **Test:** `TestQueuedReportsOfRestartedProcessesArriveInOrder`, `TestDelayedReportReplacesTheFirstOfItsReporter`, `TestFirstReportKeepsTheHoldOfAnotherProcess`. On three nodes, a consumer restarted while two were down. Its predecessor's cursor stayed held before the fix, and expired with it.
 - **Cost:** Up to two queued reports per process.
 - **Through different nodes:** If the later report reached the leader first, the leader discarded the first as outdated. A record now says whether its reporter's first report is missing, and that report then has, once, the effect that it would have had just before the later one. `TestOvertakenFirstReportEndsTheHoldOfItsPredecessor` shows it; it was not run on real processes. It costs one flag per record, which earlier releases ignore.
+- **Resolution:** The tests were deleted in the change to [slots](../slots.md).

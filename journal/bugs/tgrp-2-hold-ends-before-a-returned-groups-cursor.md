@@ -6,3 +6,4 @@
 - **Fix:** The first change after an absence replicates the whole record. No log entry changes its meaning.
 - **Test:** `TestGrantToAReturningGroupClearsItsEndGenerations`.
 - **Cost:** One larger entry per return.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestLeftoverMarkerDoesNotKeepARevokedToken`.
 - **Remains:** A lease that another node obtained before the refusal lasts its 10 minutes. If no running node saw the run that left the marker, nobody refuses the disk. That equals a plain restart of a majority that never had the revocation, which must keep its tokens, so there is no fix. `TestLeftoverMarkerOfAnUnobservedRunDoesNotKeepARevokedToken` expects that failure.
 - **Rejected:** Counting the marker only once a peer has accepted the node's recovery number would stop the tokens after a plain restart in a majority that has none of the node's shard peers.
+- **Resolution:** What remained is closed with [hist-5](hist-5-unreachable-marker.md#resolution), and its test is an assertion.

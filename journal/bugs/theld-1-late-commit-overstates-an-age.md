@@ -7,3 +7,4 @@
 - **Fix:** The attempt is undone. The understated age that it corrected affects no diff and no expiry.
 - **Test:** `TestCursorAgeExcludesTheDelayOfTheCommitThatSupersedesIt`, which fails with the attempt.
 - **Cost:** K6 stays open.
+- **Resolution:** [K6](K6-leaderless-gauge-and-cursor-age.md) has since been closed.

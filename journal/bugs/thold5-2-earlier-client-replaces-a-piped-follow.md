@@ -6,3 +6,4 @@
 - **Fix:** All reports without generations share the ID 1. A node of 46be621 still drops it ([tlast5-1](tlast5-1-earlier-node-drops-the-reporter-id.md)).
 - **Test:** `TestReportsWithoutAPositionShareAnIDThatEarlierClientsDoNotUse`.
 - **Cost:** After an upgrade, a name with such streams can have one more reporter.
+- **Resolution:** The test was deleted in the change to [slots](../slots.md).

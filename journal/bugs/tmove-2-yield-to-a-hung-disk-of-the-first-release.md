@@ -6,3 +6,4 @@
 - **Fix:** In format version 1, such a follower is no reason to yield.
 - **Test:** `TestLeaderStaysBesideHungDisksOfTheFirstRelease`.
 - **Cost:** In format version 1, a leader that cannot commit stays while all its followers avoid leadership.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -1,4 +1,4 @@
-# tnode-3: replays of inserts fill a returning node's disk (partly fixed)
+# tnode-3: replays of inserts fill a returning node's disk (partly open)
 
 - **Found by:** an independent tester of the fixes of storage and liveness (a model). The fix of [tgrp-1](tgrp-1-replay-abandoned-for-a-larger-state.md) caused it, and so reopened [tlate-2](tlate-2-finished-replays-fill-the-disk.md) for inserts.
 - **Symptom:** A node with 96 shards, 15 MiB of state and 240 MiB of history missed 200 MiB of inserts, and returned with 150 MiB free. Its disk stayed full, and after a kill of another node 50 shards refused reads. 2 of 2 runs failed. Before that fix, 2 of 2 kept at least 90 MiB free and served all reads, although writes failed after the kill there too.

@@ -6,3 +6,4 @@
 - **Fix:** If any intent lacks an outcome, a first pass over the diffs collects the keys that match such an intent.
 - **Test:** `TestUndoUsesCheckpointForWritesWithoutOutcome`.
 - **Cost:** The undo of a killed command reads its changes once more (not measured).
+- **Resolution:** The test was deleted in the change to [operations](../bulk-commands.md).

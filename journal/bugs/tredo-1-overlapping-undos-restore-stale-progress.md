@@ -6,3 +6,4 @@
 - **Fix:** No undo restores the file. An undo that loses the race to remove it continues, instead of exiting with 1.
 - **Test:** `TestOverlappingUndosRemoveTheImportProgress`.
 - **Cost:** After an undo whose writes are all refused or cancelled, the import starts over, so that part of tundo-2 is open again.
+- **Resolution:** The test was deleted in the change to [operations](../bulk-commands.md).

@@ -1,4 +1,4 @@
-# tredo-2: an interrupted undo excludes keys that it did not reach (open)
+# tredo-2: an interrupted undo excludes keys that it did not reach
 
 - **Found by:** an independent tester of the fixes of the undo log (a model). The fix of [tundo-2](tundo-2-undo-of-an-undo-removes-the-log.md) caused it, and stays because that bug lost writes.
 - **Symptom:** The undo of an import is interrupted and then completely reverted. After a second import and its undo, another undo of the first skips the keys that the interrupted one did not reach. It counts them, names the log and exits with 0.

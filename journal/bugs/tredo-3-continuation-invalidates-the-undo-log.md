@@ -7,3 +7,4 @@
 - **What remains:** A write of the continuation whose outcome is unknown counts as applied.
 - **Test:** `TestContinuationInvalidatesTheUndoLogOnlyForItsWrites`.
 - **Cost:** Up to two diffs per shard for each undo before the continuation. [tredo-2](tredo-2-interrupted-undo-excludes-unreached-keys.md) also outlasts a continuation.
+- **Resolution:** The test was deleted in the change to [operations](../bulk-commands.md).

@@ -7,3 +7,4 @@
 - **Test:** `TestFormerSoleReplicaDoesNotForkAShardThatHasMoved`, `TestSimulationWithRestoredFormerSoleReplicas`, `TestRestoredNodeDoesNotForkSoleReplicasThatHaveMoved`.
 - **Cost:** With one replica, a rebooted node's shards wait, or need `confirm-disk`, while the metadata group has no quorum, while the other node of a move is down, and while the other node of a cluster of two is down.
 - **Remains:** An image from when the cluster had one node knows nobody to ask (K2); `TestRestoredNodeDoesNotForkSoleReplicasThatHaveMovedToALaterNode` expects that failure. Released programs do not answer for a group that they never had, so before format version 3 only the confirmed placement is required.
+- **Resolution:** What remained is closed with [K2](K2-single-replica-rollback.md#resolution), and its test is an assertion.

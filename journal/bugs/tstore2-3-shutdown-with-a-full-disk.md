@@ -6,3 +6,4 @@
 - **Fix:** Only a node whose log is blocked counts as down.
 - **Test:** `TestAnyMajorityStartsAfterAStopBesideAFullDiskWhoseLogHasSpace`.
 - **Cost and limits:** Beside a blocked log the wait remains ([K11](K11-wait-for-witnesses.md)), since a stopping node cannot tell a reboot from a shutdown of the cluster. A log that blocks only during a peer's reboot stalls that peer.
+- **Resolution:** The test was deleted in the change to [the disk proof](../disk-proof.md).

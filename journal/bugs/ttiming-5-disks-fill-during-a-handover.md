@@ -1,4 +1,4 @@
-# ttiming-5 (open): reads stop if the other disks fill during a handover
+# ttiming-5: reads stop if the other disks fill during a handover (limit of the failure model)
 
 - **Found by:** an independent tester of the liveness fixes (a model).
 - **Symptom:** Three disks filled 0.15 s apart under load. In 2 runs of 6, one shard had no leader and refused reads until space was freed.

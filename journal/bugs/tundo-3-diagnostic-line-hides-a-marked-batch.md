@@ -6,3 +6,4 @@
 - **Fix:** It skips the diagnostic lines at the end of the file.
 - **Test:** `TestLineFileRemovesOnlyTheUnfinishedPartOfAMarkedBatch`.
 - **Cost:** Those diagnostics are removed with the batch, as after a kill within a line.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

@@ -6,3 +6,4 @@
 - **Fix:** It skips the command's own notices.
 - **Test:** `TestFollowAppendsAfterTheLastCompleteLine`.
 - **Cost:** None.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

@@ -6,3 +6,4 @@
 - **Fix:** The record of a held group that returns is replicated before the answer.
 - **Test:** `TestReturnOfAHeldGroupWithItsOwnCursorsIsReplicatedBeforeItsAnswer`.
 - **Cost:** That heartbeat waits for one commit.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

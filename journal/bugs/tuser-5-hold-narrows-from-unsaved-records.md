@@ -6,3 +6,4 @@
 - **Fix:** A hold also covers the replicated record of a group.
 - **Test:** `TestHoldKeepsTheReplicatedCursorOfAGroup`.
 - **Cost:** A hold narrows up to 10 s later.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

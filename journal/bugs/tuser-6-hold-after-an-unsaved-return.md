@@ -6,3 +6,4 @@
 - **Fix:** The start or return of every group is replicated before the answer, unless that takes over a second ([app3-5](app3-5-return-waits-for-a-full-disk.md)).
 - **Test:** `TestReturnOfAGroupThatIsHeldOnlyLaterIsReplicated`.
 - **Cost:** A group's heartbeats in its first second wait for a commit or a quorum check, which concurrent groups share.
+- **Resolution:** The test was deleted in the change to [exclusive leases and fenced sinks](../stored-cursors.md).

@@ -7,3 +7,4 @@
 - **What remains:** Without the log (a pipe, a read-only or full file system, a file that was moved alone) and in format version 1, the case is [usr-4](usr-4-undo-reverts-keys-that-changed-back.md).
 - **Test:** `TestRepeatedUndoKeepsALaterDeletion` and the others in `test/cli/undo_repetition_test.go`.
 - **Cost:** One more file, and up to two diffs per shard for each earlier undo.
+- **Resolution:** Closed by [operations](../bulk-commands.md), which replace the mechanism above.

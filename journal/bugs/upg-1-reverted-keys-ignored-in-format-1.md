@@ -6,3 +6,4 @@
 - **Fix:** `Diff` refuses the option before format version 2, and so `del --prefix` exits with 5 before any write. `undo` runs without it there, because its roots could expire before the upgrade ends; that remains, with [usr-4](usr-4-undo-reverts-keys-that-changed-back.md).
 - **Test:** `TestUpgradeFromRelease/new_commands`.
 - **Cost:** The current `del --prefix` needs every node upgraded from 0.1.0.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -6,3 +6,4 @@
 - **Fix:** The command checks it first.
 - **Test:** `TestUpgradeFromRelease/new_commands`.
 - **Cost:** One status request.
+- **Resolution:** The test was deleted in the change to [one protocol version](../one-protocol-version.md).

@@ -1,4 +1,4 @@
-# usr-1: follow kept the lines of an unfinished batch in its file (partly open)
+# usr-1: follow kept the lines of an unfinished batch in its file
 
 - **Found by:** an independent tester of the clients and the command line (a model).
 - **Symptom:** After a kill or a full disk in the middle of a batch, a resumed `follow >> FILE` doubled up to 957 changes, and a key that was deleted meanwhile stayed in the copy.

@@ -6,3 +6,4 @@
 - **Fix:** It does so under the lock before every write that finds another size than it left.
 - **Test:** `TestRunningFollowRemovesTheUnfinishedBatchOfAnotherProcess`.
 - **Cost:** One `fstat` per write, and a few small reads after a write of another process.
+- **Resolution:** The test was deleted in the change to [one writer per file](../follow-output.md).

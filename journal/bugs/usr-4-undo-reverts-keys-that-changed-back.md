@@ -1,4 +1,4 @@
-# usr-4: undo reverted keys that others had changed and changed back (partly open)
+# usr-4: undo reverted keys that others had changed and changed back
 
 - **Found by:** an independent tester of the clients and the command line (a model).
 - **Symptom:** After a bulk delete, a service created and deleted one of its keys. `undo` brought the oldest value back, and exited with 0.

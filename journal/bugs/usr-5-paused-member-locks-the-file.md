@@ -1,4 +1,4 @@
-# usr-5: a paused follow blocks the others that append to its file (open)
+# usr-5: a paused follow blocks the others that append to its file
 
 - **Found by:** an independent tester of the clients and the command line (a model). The lock of the fix of cli-25 causes it.
 - **Symptom:** Two `follow --group` members shared an output file, and one got SIGSTOP in a write. The other appended none of 20 events in 15 s. They are delayed, not lost.

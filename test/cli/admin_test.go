@@ -71,6 +71,18 @@ func TestOwnClusterIgnoresVariablesOfAnother(t *testing.T) {
 	require.Equal(t, expected, s.listRoots())
 }
 
+func TestBenchmarkMergesTheWorkersThatItStarts(t *testing.T) {
+	s := newShell(t)
+	output, _ := s.newCommand("bench", "peak", "--scale", "0.002", "--nodes", "1", "--shards", "8", "--worker-count", "2", "--spread-displays",
+		"--warm-up", "0s", "--duration", "1s", "--work-dir", s.directory, "-o", "json").Output() // A busy machine may miss the run's bounds.
+	result := s.parseObject(string(output))
+	require.Equal(t, true, result["completed"], result["failures"])
+	require.EqualValues(t, 2, result["worker_count"])
+	require.EqualValues(t, 0, result["violation_count"])
+	require.Positive(t, result["verified_copy_count"])
+	require.NotContains(t, result, "worker_measurement")
+}
+
 func TestRedirectedTokenIsNotWorldReadable(t *testing.T) {
 	s := newShell(t).withEmptyCluster(1)
 	for initialMode, expectedMode := range map[os.FileMode]os.FileMode{0o644: 0o600, 0o640: 0o640} {

@@ -21,6 +21,11 @@ func TestPutGetDeleteScan(t *testing.T) {
 	require.Equal(t, "AP8K", s.runJSON("get", "basic/b")["value_base64"])
 	require.Equal(t, "basic/a\t1\nbasic/b\t\"\\x00\\xff\\n\"\nbasic/c\t\n", s.runCommand("scan", "basic/"))
 	require.Equal(t, map[string]any{"key": "basic/b"}, s.runJSON("scan", "basic/", "--after", "basic/a", "--limit", "1", "--keys-only"))
+	require.Equal(t, "basic/b\nbasic/a\n", s.runCommand("scan", "basic/", "--reverse", "--after", "basic/c", "--keys-only"))
+	require.Equal(t, "3\n", s.runCommand("scan", "basic/", "--count"))
+	require.Equal(t, map[string]any{"count": 3.0}, s.runJSON("scan", "basic/", "--count"))
+	found, _ := s.expectExitCode(exitNotFound, "get", "basic/c", "basic/absent", "basic/a")
+	require.Equal(t, "basic/c\t\nbasic/a\t1\n", found)
 
 	valueHash := s.runJSON("get", "basic/a")["value_hash"].(string)
 	s.expectError(exitConditionFailed, "condition_failed", "put", "basic/a", "2", "--if-absent")

@@ -16,7 +16,7 @@ const modulePrefix = "github.com/fourwinds-freight/rootdiff/"
 // sharedPackages may be linked into a consumer. They import only each other.
 var sharedPackages = []string{
 	"api/rootdiff/v1", "client", "mirror", "tree",
-	"internal/protocol/apierror", "internal/base/batchhash", "internal/base/prefetch", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
+	"internal/protocol/apierror", "internal/base/batchhash", "internal/base/prefetch", "internal/base/symbolcode", "internal/protocol/keyspace", "internal/protocol/rpc", "internal/security/trust", "internal/base/wait",
 	"internal/base/byteprefix", "internal/base/failpoint", "internal/base/invariants", "internal/protocol/wire", "internal/protocol/frame", "internal/base/recycle",
 	"internal/base/arena",
 }
@@ -25,7 +25,7 @@ var sharedPackages = []string{
 var nodeLayers = [][]string{
 	{"internal/node/server"},
 	{"internal/node/gateway", "internal/node/expiry", "internal/consumer/push", "internal/node/raftobserver"},
-	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell"},
+	{"internal/node/placement", "internal/consumer/catchup", "internal/consumer/doorbell", "internal/node/traffic"},
 	{"internal/consumer/registry"},
 	{"internal/consumer/group"},
 	{"internal/consumer/metadata"},
@@ -37,7 +37,7 @@ var nodeLayers = [][]string{
 	{"internal/replication/multiraft/election"},
 	{"internal/replication/multiraft/timing"},
 	{"internal/security/certificate", "internal/node/goheap", "internal/protocol/jsonform", "internal/protocol/peerpb", "internal/node/placement/planner", "internal/node/admission", "internal/node/quota", "internal/node/health"},
-	{"internal/protocol/bulkencode", "internal/protocol/deadline", "internal/base/symbolcode", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
+	{"internal/protocol/bulkencode", "internal/protocol/deadline", "internal/base/directio", "internal/base/diskerror", "internal/base/atomicfile", "internal/base/fsync"},
 }
 
 // listDependencies returns the transitive dependencies of a package, with "." as the path of this module.

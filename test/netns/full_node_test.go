@@ -30,14 +30,15 @@ func listShardDirectories(t *testing.T, d disk) []string {
 
 func TestScenarioDrainFreesADiskWithNoFreeSpace(t *testing.T) {
 	t.Parallel()
-	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1, Retention: time.Second})
+	c, disks := startOnDisks(t, localcluster.Config{ShardCount: 1})
 	_, followers := c.FindRoles(0)
 	full := followers[0]
 	c.PutKeys("parcel/", 1, 1<<20)
 	c.VerifyReplicas()
 	disks[full].fill(t, 0)
-	// The log has room for this entry. Its expiry starts a flush, which has none.
+	// The log has room for this entry. Its expiry starts the first flush, which has none for the earlier value.
 	c.PutKeys("parcel/", 1, 8)
+	shortenRetention(t, c, followers[1])
 	scenarios.WaitUntil(t, scenarios.Timeout, func() error {
 		if logTail := c.Nodes()[full].ReadLogTail(); !strings.Contains(logTail, "the disk is full") {
 			return errors.New("no write waits for space")

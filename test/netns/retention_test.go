@@ -3,7 +3,6 @@
 package netns
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -17,18 +16,17 @@ import (
 	"github.com/fourwinds-freight/rootdiff/test/scenarios"
 )
 
-// overwriteUntilRefused overwrites keyCount keys in turn until a write gets disk_full.
-func overwriteUntilRefused(t *testing.T, c *scenarios.Cluster, keyCount, valueBytes int) {
+// overwriteUntilRefused overwrites keyCount keys in turn until a write gets disk_full, which must precede maxBytes. Each write has the client's timeout.
+func overwriteUntilRefused(t *testing.T, c *scenarios.Cluster, keyCount, valueBytes, maxBytes int) {
 	const batchKeys = 250
-	ctx, cancel := context.WithTimeout(t.Context(), 2*scenarios.Timeout)
-	defer cancel()
 	for start, isRefused := 0, false; !isRefused; start += batchKeys {
+		require.Less(t, start*valueBytes, maxBytes, "acknowledged bytes without a refusal")
 		errs := make([]error, batchKeys)
 		var writers sync.WaitGroup
 		for index := range batchKeys {
 			writers.Go(func() {
 				key, value := fmt.Sprint("parcel/", (start+index)%keyCount), scenarios.NewValue(valueBytes)
-				_, errs[index] = c.Client.Put(ctx, []byte(key), value)
+				_, errs[index] = c.Client.Put(t.Context(), []byte(key), value)
 				if errs[index] == nil {
 					c.Model.Record(key, value)
 				}
@@ -55,7 +53,7 @@ func TestScenarioShorterRetentionFreesAFullDisk(t *testing.T) {
 		t.Run(fmt.Sprintf("%d_shards_on_%d_MiB", test.shardCount, test.diskMiB), func(t *testing.T) {
 			t.Parallel()
 			c, _ := startOnSizedDisks(t, localcluster.Config{ShardCount: test.shardCount}, int64(test.diskMiB)<<20)
-			overwriteUntilRefused(t, c, liveBytes/valueBytes, valueBytes)
+			overwriteUntilRefused(t, c, liveBytes/valueBytes, valueBytes, test.diskMiB<<20)
 			output, err := c.RunCommand(0, "cluster", "set", "--retention", "1s", "--force")
 			require.NoError(t, err, output)
 			waitUntilWritable(t, c)

@@ -192,9 +192,18 @@ func TestReopenedStreamContinuesAsItsMember(t *testing.T) {
 
 	require.NoError(t, r.store.ConfirmCursors(r.newContext(), client.Confirmation{Group: "dock", Member: generated, IsLeaving: true}))
 	for range 2 {
-		_, batch = r.receiveBatch(&v1.FollowRequest{Member: "chosen", StoreCursors: true})
+		_, batch = r.receiveBatch(&v1.FollowRequest{Member: "chosen", RunId: "first", StoreCursors: true})
 		require.Equal(t, "loaded", string(batch.Changes[0].Value))
 	}
+
+	departure := client.Confirmation{Group: "dock", Member: "chosen", IsLeaving: true}
+	require.ErrorIs(t, r.store.ConfirmCursors(r.newContext(), departure), client.ErrInvalidArgument)
+	departure.RunID = "first"
+	require.NoError(t, r.store.ConfirmCursors(r.newContext(), departure))
+	r.receiveBatch(&v1.FollowRequest{Member: "chosen", RunId: "second", StoreCursors: true})
+	require.NoError(t, r.store.ConfirmCursors(r.newContext(), departure))
+	r.startMember("")
+	r.waitUntilBlocked("chosen")
 }
 
 func TestReopenedStreamPassesOnAShardOnlyAfterItsEarlierBatches(t *testing.T) {

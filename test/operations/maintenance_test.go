@@ -155,12 +155,25 @@ func requireLeaders(collect *assert.CollectT, node nodeStatus) {
 	assert.NotZero(collect, node.LeaderCount)
 }
 
-func TestRollingRestartUnderLoad(t *testing.T) {
+// TestProceduresUnderLoad runs apart from the package's other tests, because the checker bounds the time of each write
+// and doorbell, and those tests start over 100 nodes at once.
+func TestProceduresUnderLoad(t *testing.T) {
+	t.Run("format_conversion", func(t *testing.T) {
+		built := buildPrograms(t)
+		startReleasedCluster(t, built.released[0], built.current, localcluster.Config{ShardCount: shardCount}).testConversionUnderLoad()
+	})
+	t.Run("rolling_restart", testRollingRestart)
+	t.Run("growth_from_three_to_six_nodes", testGrowthFromThreeToSixNodes)
+	t.Run("drain_and_remove", testDrainAndRemove)
+}
+
+func testRollingRestart(t *testing.T) {
 	c := startCluster(t, localcluster.Config{ShardCount: shardCount})
 	c.runUnderLoad(func() {
 		for index, node := range c.Nodes() {
+			// The stop must have leaderships to transfer. Elections take them from a node that its machine has paused.
+			c.waitUntil(func(collect *assert.CollectT) { assert.NotZero(collect, c.readMetrics(index)["rootdiff_leaders"]) })
 			c.requireExitCode(0, "node", "safe-to-stop", c.formatID(index), "--wait", "1m")
-			require.NotZero(t, c.readMetrics(index)["rootdiff_leaders"])
 			require.NoError(t, c.Terminate(index))
 			assert.NotContains(t, node.ReadLogTail(), "not handed over")
 			c.requireExitCode(4, "node", "safe-to-stop", c.formatID((index+1)%3))
@@ -194,11 +207,12 @@ func TestGracefulStopAnswersAcceptedRequests(t *testing.T) {
 	for ctx := c.newContext(); !errors.Is(err, syscall.ECONNREFUSED) && ctx.Err() == nil; time.Sleep(time.Millisecond) {
 		_, err = node.Fetch(ctx, "/livez")
 	}
+	time.Sleep(time.Second) // This is longer than a stop waits for streams.
 	requireStatus("b", http.StatusOK)
 	require.NoError(t, <-terminated)
 }
 
-func TestGrowthFromThreeToSixNodesUnderLoad(t *testing.T) {
+func testGrowthFromThreeToSixNodes(t *testing.T) {
 	c := startCluster(t, localcluster.Config{ShardCount: shardCount})
 	c.runUnderLoad(func() {
 		for range 3 {
@@ -222,7 +236,7 @@ func TestGrowthFromThreeToSixNodesUnderLoad(t *testing.T) {
 	})
 }
 
-func TestDrainAndRemoveUnderLoad(t *testing.T) {
+func testDrainAndRemove(t *testing.T) {
 	exitedIndexes := make(chan int, 4)
 	c := startCluster(t, localcluster.Config{ShardCount: shardCount, OnExit: func(index int, _ error) { exitedIndexes <- index }})
 	c.requireExitCode(4, "node", "drain", c.formatID(0))

@@ -115,6 +115,8 @@ func TestConsumerListShowsLagAndExpiry(t *testing.T) {
 	assert.Regexp(t, `(?m)^offline .* 5\dm\d+s`, text)
 	assert.Equal(t, 1.0, c.sumMetric("rootdiff_cluster_offline_consumers"))
 	assert.Greater(t, c.sumMetric("rootdiff_cluster_max_consumer_lag_seconds"), 20.0)
+	assert.Greater(t, c.sumMetric(`rootdiff_consumer_online_lag_seconds{consumer="blocked",kind="consumer"}`), 20.0)
+	assert.Equal(t, 1.0, c.sumMetric(`rootdiff_consumer_offline_instances{consumer="offline",kind="consumer"}`))
 }
 
 func runPromtool(t *testing.T, input []byte, arguments ...string) {
@@ -130,6 +132,13 @@ func TestMetricsAlertsAndProfiles(t *testing.T) {
 	runPromtool(t, nil, "test", "rules", "../../deploy/alerts_test.yml")
 	_, err := c.newClient().Put(c.newContext(), []byte("parcel/1"), []byte("loaded"))
 	require.NoError(t, err)
+	var followers sync.WaitGroup
+	t.Cleanup(followers.Wait)
+	follower := c.newClient()
+	followers.Go(func() {
+		_ = follower.Follow(t.Context(), client.FollowOptions{Group: "billing"}, func(context.Context, *client.Batch) error { return nil }) // It ends with the test.
+	})
+	c.waitUntil(func(collect *assert.CollectT) { assert.Equal(collect, 1.0, c.sumMetric("rootdiff_cluster_consumers")) })
 	var exposition strings.Builder
 	for _, node := range c.Nodes() {
 		body, err := node.Fetch(c.newContext(), "/metrics")
@@ -148,7 +157,11 @@ func TestMetricsAlertsAndProfiles(t *testing.T) {
 			assert.True(t, name == tlsMetric || strings.Contains(exposition.String(), "# TYPE "+name+" "), "%s names %s, which no node exports", path, name)
 		}
 	}
-	assert.NotRegexp(t, `(?m)^rootdiff_\w+\{([^l]|l[^e]|le="[^"]*",)`, exposition.String(), "a metric has a label other than le")
+	// Only these metrics bound the values of their labels.
+	const allowedSeries = `^rootdiff_(\w+\{le="[^"]*"|consumer_\w+\{consumer="[^"]*",kind="\w+"|request\w+\{((le|operation|code|token)="[^"]*",?)+)\}$`
+	for _, series := range regexp.MustCompile(`(?m)^rootdiff_\w+\{.*\}`).FindAllString(exposition.String(), -1) {
+		assert.Regexp(t, allowedSeries, series)
+	}
 	assert.Equal(t, 1.0, c.sumMetric("rootdiff_writes_total"))
 
 	for _, path := range []string{"heap", "goroutine", "profile?seconds=1"} {

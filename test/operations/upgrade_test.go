@@ -31,7 +31,6 @@ func TestUpgradeFromReleases(t *testing.T) {
 			test(startReleasedCluster(t, built.released[formatVersion-1], built.current, config))
 		})
 	}
-	run("conversion_under_load", 1, localcluster.Config{}, (*upgradeFixture).testConversionUnderLoad)
 	run("unread_damage", 1, localcluster.Config{ShardCount: 1}, (*upgradeFixture).testUnreadDamage)
 	run("unread_damage_of_sole_replica", 1, localcluster.Config{NodeCount: 2, ShardCount: 1, ReplicaCount: 1}, (*upgradeFixture).testUnreadDamageOfSoleReplica)
 	for formatVersion := 1; formatVersion <= len(built.released); formatVersion++ {

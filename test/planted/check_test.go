@@ -23,9 +23,9 @@ func buildBinary(t *testing.T, failpoints ...string) string {
 	return binary
 }
 
-func runCheck(t *testing.T, binary, directory string, duration time.Duration, faults []string) *check.Report {
+func runCheck(t *testing.T, binary, directory string, duration, commitTimeout time.Duration, faults []string) *check.Report {
 	report, err := check.Run(t.Context(), check.Options{
-		Seed: 1, Duration: duration, Directory: directory, Binary: binary, Faults: faults,
+		Seed: 1, Duration: duration, Directory: directory, Binary: binary, Faults: faults, CommitTimeout: commitTimeout,
 		NodeCount: 4, ReplicaCount: 3, ShardCount: 8, WriteRate: 2000, Retention: 8 * time.Second,
 	})
 	require.NoError(t, err)
@@ -43,17 +43,17 @@ func TestPromisesHold(t *testing.T) {
 	t.Run("failures", func(t *testing.T) {
 		t.Parallel()
 		faults := []string{"kill", "partition", "cluster_power_loss", "old_disk_election", "empty_disk", "clock_jump", "disk_full"}
-		require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, faults).Passed)
+		require.True(t, runCheck(t, binary, os.TempDir(), 50*time.Second, 0, faults).Passed)
 	})
 	t.Run("half-dead nodes", func(t *testing.T) {
 		t.Parallel()
 		faults := []string{"stutter", "stalled_reads", "stalled_flushes", "stalled_statfs"}
-		require.True(t, runCheck(t, binary, os.TempDir(), 65*time.Second, faults).Passed)
+		require.True(t, runCheck(t, binary, os.TempDir(), 65*time.Second, 0, faults).Passed)
 	})
 	t.Run("overlapping faults", func(t *testing.T) {
 		t.Parallel()
 		faults := []string{"packet_loss", "failed_sync", "failed_flush", "overlap", "power_loss_in_repair", "power_loss_in_move", "repair_on_low_disks"}
-		require.True(t, runCheck(t, binary, os.TempDir(), 80*time.Second, faults).Passed)
+		require.True(t, runCheck(t, binary, os.TempDir(), 80*time.Second, 0, faults).Passed)
 	})
 }
 
@@ -63,7 +63,7 @@ func TestCheckFindsPlantedBugs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			duration, faults := bug.GetSchedule()
-			assert.NoError(t, bug.VerifyDetection(runCheck(t, buildBinary(t, name), t.TempDir(), duration, faults)))
+			assert.NoError(t, bug.VerifyDetection(runCheck(t, buildBinary(t, name), t.TempDir(), duration, 20*time.Second, faults)))
 		})
 	}
 }

@@ -20,7 +20,17 @@ func TestRebuildKeepsTheLastReadableCopyOfAValue(t *testing.T) {
 	leader, followers := c.FindRoles(0)
 	holder, values := followers[1], readRoundValues(c, 1, 10)
 	require.NoError(t, c.Terminate(holder))
-	segments := slices.DeleteFunc(listShardFiles(c, holder), func(path string) bool { return filepath.Ext(path) != ".segment" })
+	listSegments := func() []string {
+		return slices.DeleteFunc(listShardFiles(c, holder), func(path string) bool { return filepath.Ext(path) != ".segment" })
+	}
+	// The first segment has the value, so the gap must follow it. The history can be as few as two segments, and each stop adds one.
+	for len(listSegments()) < 3 {
+		c.StartNodes(holder)
+		c.PutKeys("padding/", 1, 64)
+		c.VerifyReplicas()
+		require.NoError(t, c.Terminate(holder))
+	}
+	segments := listSegments()
 	require.NoError(t, os.Remove(segments[len(segments)-2]))
 	damageValues(c, leader, values)
 	damageValues(c, followers[0], values)

@@ -215,6 +215,13 @@ func (n *node) callHTTP(t *testing.T, sender credential, method, path, body stri
 		return err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusOK && path == "/v1/write-many" {
+		var body struct{ Results []apierror.Error }
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&body))
+		if last := &body.Results[len(body.Results)-1]; last.Code != "" {
+			return last
+		}
+	}
 	if response.StatusCode < http.StatusMultipleChoices {
 		return nil
 	}

@@ -179,6 +179,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_SafeToStop_FullMethodName, &v1.SafeToStopRequest{NodeIds: []uint32{1}}, administrators},
 		{v1.Admin_ConfirmDisk_FullMethodName, &v1.ConfirmDiskRequest{NodeId: absentNodeID}, administrators},
 		{v1.Admin_Recover_FullMethodName, &v1.RecoverRequest{LostNodeIds: []uint32{absentNodeID}, IsDryRun: true}, administrators},
+		{v1.Admin_SwitchOver_FullMethodName, &v1.SwitchOverRequest{Site: "default"}, administrators},
 		{v1.Admin_SetConfig_FullMethodName, &v1.SetConfigRequest{RepairGraceMs: 120_000}, administrators},
 		{v1.Admin_ListConsumers_FullMethodName, &v1.ListConsumersRequest{}, administrators},
 		{v1.Admin_RemoveConsumer_FullMethodName, &v1.RemoveConsumerRequest{Name: "absent"}, administrators},
@@ -193,6 +194,8 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_ListTokens_FullMethodName, &v1.ListTokensRequest{}, administrators},
 		{v1.Admin_RevokeToken_FullMethodName, &v1.RevokeTokenRequest{Name: "created"}, administrators},
 		{v1.Admin_CheckRevocation_FullMethodName, &v1.CheckRevocationRequest{}, administrators},
+		{v1.Traffic_ListTopKeys_FullMethodName, &v1.ListTopRequest{}, []string{"certificate"}},
+		{v1.Traffic_ListTopTokens_FullMethodName, &v1.ListTopRequest{}, administrators},
 	}
 	// The batches and filters start with something that the limited tokens may use.
 	ownPut, ownOperation := &v1.Operation{Kind: v1.Operation_KIND_PUT, Key: []byte("parcel/2")}, wire.Operation{Kind: wire.OperationPut, Key: []byte("parcel/2")}
@@ -204,6 +207,10 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 			{v1.Store_Batch_FullMethodName, &v1.BatchRequest{Operations: []*v1.Operation{ownPut, {Kind: v1.Operation_KIND_DELETE, Key: key}}}, s.writers},
 			{v1.Store_Batch_FullMethodName, &v1.BatchRequest{Operations: []*v1.Operation{ownPut, {Kind: v1.Operation_KIND_CHECK, Key: key, Condition: isPresent}}}, s.checkers},
 			{v1.Store_Put_FullMethodName, &v1.PutRequest{Key: key}, s.writers},
+			{v1.Store_WriteMany_FullMethodName, &v1.WriteManyRequest{Writes: []*v1.BatchRequest{{Operations: []*v1.Operation{ownPut}},
+				{Operations: []*v1.Operation{{Kind: v1.Operation_KIND_PUT, Key: key}}}}}, s.writers},
+			{v1.Store_GetMany_FullMethodName, &v1.GetManyRequest{Keys: [][]byte{ownPut.Key, key}}, s.readers},
+			{v1.Store_Scan_FullMethodName, &v1.ScanRequest{Prefix: []byte(s.prefix), Count: true}, s.readers},
 			{v1.Store_Get_FullMethodName, &v1.GetRequest{Key: key}, s.readers},
 			{v1.Store_Get_FullMethodName, &v1.GetRequest{Key: key, WithProof: true}, readersOfAll},
 			{v1.Store_Get_FullMethodName, &v1.GetRequest{Key: key, At: "1s"}, s.readers},
@@ -288,6 +295,9 @@ func (f *rightsFixture) callGRPC(t *testing.T, connection *grpc.ClientConn, meth
 		}
 		if batch, isBatch := response.(*v1.OperationBatchResponse); isBatch && err == nil {
 			return listErrors(batch.Responses)[0]
+		}
+		if many, isMany := response.(*v1.WriteManyResponse); isMany && err == nil && many.Results[1].Code != "" {
+			return apierror.Code(many.Results[1].Code)
 		}
 		if !isExchange {
 			break
@@ -378,6 +388,10 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 		{"GET", "/debug/pprof/heap", "", administrators},
 		{"GET", "/debug/pprof/profile?seconds=1", "", administrators},
 		{"GET", "/debug/pprof/trace?seconds=0.01", "", administrators},
+		{"GET", "/v1/expiry", "", administrators},
+		{"POST", "/v1/expiry", "prefix=absent/&field=until", administrators},
+		{"DELETE", "/v1/expiry?prefix=never/", "", administrators},
+		{"POST", "/v1/seek", "group=absent&to=start", []string{"certificate"}},
 		{"GET", "/v1/shards", "", readers},
 		{"GET", "/v1/locate?key=" + otherKey, "", readers},
 		{"GET", "/v1/watch", "", readers},
@@ -404,6 +418,9 @@ func (f *rightsFixture) listHTTPCases() []httpCase {
 			{"HEAD", "/v1/kv/" + s.key, "", s.readers},
 			{"GET", "/v1/kv?key=" + s.key, "", s.readers},
 			{"GET", "/v1/kv/" + s.key + "?proof=true", "", readersOfAll},
+			{"POST", "/v1/write-many", fmt.Sprintf(`{"writes": [{"kind": "delete", "key": "parcel/2"}, {"kind": "put", "key": %q, "value": ""}]}`, s.key), s.writers},
+			{"POST", "/v1/get-many", fmt.Sprintf(`{"keys": ["parcel/2", %q]}`, s.key), s.readers},
+			{"GET", "/v1/scan?count=true&prefix=" + s.prefix, "", s.readers},
 			{"GET", "/v1/history?key=" + s.key, "", s.readers},
 			{"GET", "/v1/scan?at=1s&prefix=" + s.prefix, "", s.readers},
 			{"GET", "/v1/scan?prefix=" + s.prefix, "", s.readers},
@@ -432,7 +449,11 @@ func (f *rightsFixture) testHTTP(t *testing.T) {
 		}
 	}
 	for _, c := range cases {
-		f.checkAccess(t, fmt.Sprint(c.method, " ", c.path, " ", c.body), c.allowed, nil, func(name string) error {
+		var acceptedCodes []apierror.Code
+		if c.path == "/v1/seek" || strings.HasPrefix(c.path, "/v1/expiry?") {
+			acceptedCodes = []apierror.Code{apierror.NotFound} // It follows the authorization.
+		}
+		f.checkAccess(t, fmt.Sprint(c.method, " ", c.path, " ", c.body), c.allowed, acceptedCodes, func(name string) error {
 			return f.nodes[2].callHTTP(t, f.credentials[name], c.method, c.path, c.body)
 		})
 	}

@@ -138,6 +138,11 @@ type ClusterConfig struct {
 	RetentionMs  uint64                 `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	// How long a node may be down before its replicas are rebuilt elsewhere.
 	RepairGraceMs uint64 `protobuf:"varint,4,opt,name=repair_grace_ms,json=repairGraceMs,proto3" json:"repair_grace_ms,omitempty"`
+	// Only the nodes of this site vote. Empty means "default", the site of the nodes without --site. In an InitRequest, it
+	// means the site of the first node.
+	PrimarySite string `protobuf:"bytes,5,opt,name=primary_site,json=primarySite,proto3" json:"primary_site,omitempty"`
+	// The site that keeps a replica of every group without a vote, or empty. Init ignores it.
+	StandbySite   string `protobuf:"bytes,6,opt,name=standby_site,json=standbySite,proto3" json:"standby_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +203,20 @@ func (x *ClusterConfig) GetRepairGraceMs() uint64 {
 		return x.RepairGraceMs
 	}
 	return 0
+}
+
+func (x *ClusterConfig) GetPrimarySite() string {
+	if x != nil {
+		return x.PrimarySite
+	}
+	return ""
+}
+
+func (x *ClusterConfig) GetStandbySite() string {
+	if x != nil {
+		return x.StandbySite
+	}
+	return ""
 }
 
 type InitRequest struct {
@@ -334,7 +353,7 @@ type NodeStatus struct {
 	IsLive          bool                   `protobuf:"varint,6,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	IsMetadataVoter bool                   `protobuf:"varint,7,opt,name=is_metadata_voter,json=isMetadataVoter,proto3" json:"is_metadata_voter,omitempty"`
 	IsRelay         bool                   `protobuf:"varint,8,opt,name=is_relay,json=isRelay,proto3" json:"is_relay,omitempty"`
-	// The shards that the shard map places on the node, including those that are leaving it.
+	// The shards that the shard map places on the node, including standby replicas and those that are leaving it.
 	ReplicaCount uint32 `protobuf:"varint,9,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount  uint32 `protobuf:"varint,10,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// Writes per second in the shards that the node leads.
@@ -350,8 +369,12 @@ type NodeStatus struct {
 	HealthProblem string `protobuf:"bytes,20,opt,name=health_problem,json=healthProblem,proto3" json:"health_problem,omitempty"`
 	// What the node needs before it can prove that its disk is current, with the command that ends the wait. Empty if it does not wait.
 	DiskProofProblem string `protobuf:"bytes,21,opt,name=disk_proof_problem,json=diskProofProblem,proto3" json:"disk_proof_problem,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Empty for a node without --site.
+	Site string `protobuf:"bytes,45,opt,name=site,proto3" json:"site,omitempty"`
+	// True if the node keeps a standby replica of a shard or of the metadata.
+	IsStandby     bool `protobuf:"varint,46,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -510,6 +533,20 @@ func (x *NodeStatus) GetDiskProofProblem() string {
 	return ""
 }
 
+func (x *NodeStatus) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
+}
+
 // GroupStatus describes the Raft group of a shard, or the metadata group.
 type GroupStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -525,10 +562,12 @@ type GroupStatus struct {
 	// Why the group has no leader or too few current replicas.
 	Problems []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
 	// The keys of a shard, and the size of its records and history on the leader's disk. 0 without a leader.
-	KeyCount      uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	DiskBytes     uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeyCount  uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The nodes that should keep a replica without a vote.
+	StandbyNodeIds []uint32 `protobuf:"varint,45,rep,packed,name=standby_node_ids,json=standbyNodeIds,proto3" json:"standby_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -624,6 +663,141 @@ func (x *GroupStatus) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *GroupStatus) GetStandbyNodeIds() []uint32 {
+	if x != nil {
+		return x.StandbyNodeIds
+	}
+	return nil
+}
+
+// StandbyStatus describes the standby site. Its groups are the shards and the metadata group.
+type StandbyStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age of the state of the most outdated standby replica, which bounds the writes that the loss of the primary site loses.
+	LagMs uint64 `protobuf:"varint,1,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
+	// The groups whose first standby replica is still being built. The loss of the primary site can lose all of their data.
+	BuildingGroupCount uint32 `protobuf:"varint,2,opt,name=building_group_count,json=buildingGroupCount,proto3" json:"building_group_count,omitempty"`
+	// The other groups that have no current standby replica with all history.
+	LaggingGroupCount uint32 `protobuf:"varint,3,opt,name=lagging_group_count,json=laggingGroupCount,proto3" json:"lagging_group_count,omitempty"`
+	// The groups that still have a voter outside the primary site, as during a switchover.
+	SwitchingGroupCount uint32 `protobuf:"varint,4,opt,name=switching_group_count,json=switchingGroupCount,proto3" json:"switching_group_count,omitempty"`
+	// The lag is at least lag_ms, which then bounds no loss: a group has no standby replica yet, a replica has not been current since its
+	// node started, or a standby node has been silent since before the metadata leader's term.
+	IsLagUnknown  bool `protobuf:"varint,5,opt,name=is_lag_unknown,json=isLagUnknown,proto3" json:"is_lag_unknown,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyStatus) Reset() {
+	*x = StandbyStatus{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyStatus) ProtoMessage() {}
+
+func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
+func (*StandbyStatus) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StandbyStatus) GetLagMs() uint64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetBuildingGroupCount() uint32 {
+	if x != nil {
+		return x.BuildingGroupCount
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetLaggingGroupCount() uint32 {
+	if x != nil {
+		return x.LaggingGroupCount
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetSwitchingGroupCount() uint32 {
+	if x != nil {
+		return x.SwitchingGroupCount
+	}
+	return 0
+}
+
+func (x *StandbyStatus) GetIsLagUnknown() bool {
+	if x != nil {
+		return x.IsLagUnknown
+	}
+	return false
+}
+
+type SwitchOverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The standby site. The primary site changes nothing, so a repetition is safe.
+	Site          string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SwitchOverRequest) Reset() {
+	*x = SwitchOverRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SwitchOverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SwitchOverRequest) ProtoMessage() {}
+
+func (x *SwitchOverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SwitchOverRequest.ProtoReflect.Descriptor instead.
+func (*SwitchOverRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SwitchOverRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// None of them may answer, unless it has rejoined with an empty disk.
@@ -632,13 +806,18 @@ type RecoverRequest struct {
 	IsDryRun bool `protobuf:"varint,2,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
 	// Restart a group without an undamaged replica from nothing.
 	EmptiesLostShards bool `protobuf:"varint,3,opt,name=empties_lost_shards,json=emptiesLostShards,proto3" json:"empties_lost_shards,omitempty"`
+	// Adds all nodes of this site to lost_node_ids. If it is the primary site, the standby site takes its role.
+	LostSite string `protobuf:"bytes,4,opt,name=lost_site,json=lostSite,proto3" json:"lost_site,omitempty"`
+	// The lost site had removed the surviving standby site, which was cut off. Standby-only groups may then have read lost writes, so
+	// the recovered shards refuse their stored cursors too.
+	WasStandbyRemoved bool `protobuf:"varint,5,opt,name=was_standby_removed,json=wasStandbyRemoved,proto3" json:"was_standby_removed,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +829,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +842,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoverRequest) GetLostNodeIds() []uint32 {
@@ -687,6 +866,20 @@ func (x *RecoverRequest) GetEmptiesLostShards() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetLostSite() string {
+	if x != nil {
+		return x.LostSite
+	}
+	return ""
+}
+
+func (x *RecoverRequest) GetWasStandbyRemoved() bool {
+	if x != nil {
+		return x.WasStandbyRemoved
+	}
+	return false
+}
+
 // GroupRecovery describes a group that has no majority without the lost nodes.
 type GroupRecovery struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -706,7 +899,7 @@ type GroupRecovery struct {
 
 func (x *GroupRecovery) Reset() {
 	*x = GroupRecovery{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +911,7 @@ func (x *GroupRecovery) String() string {
 func (*GroupRecovery) ProtoMessage() {}
 
 func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +924,7 @@ func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
 func (*GroupRecovery) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupRecovery) GetShard() uint32 {
@@ -803,7 +996,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +1008,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +1021,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoverResponse) GetLostNodeIds() []uint32 {
@@ -862,7 +1055,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1067,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1080,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatusRequest) GetAllShards() bool {
@@ -903,7 +1096,7 @@ type StatusResponse struct {
 	ClusterId string         `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Config    *ClusterConfig `protobuf:"bytes,2,opt,name=config,proto3" json:"config,omitempty"`
 	// True if the metadata group and every shard can commit and all their replicas are current, no node is
-	// unhealthy, and no disk is full.
+	// unhealthy, and no disk is full. That includes the replicas of a standby site.
 	IsHealthy bool `protobuf:"varint,3,opt,name=is_healthy,json=isHealthy,proto3" json:"is_healthy,omitempty"`
 	// Problems of the cluster as a whole.
 	Problems             []string       `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
@@ -918,15 +1111,17 @@ type StatusResponse struct {
 	// The format version in use. It rises once every node supports the next one.
 	FormatVersion uint32 `protobuf:"varint,12,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The sums over all shards.
-	KeyCount      uint64 `protobuf:"varint,13,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	DiskBytes     uint64 `protobuf:"varint,14,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	KeyCount  uint64 `protobuf:"varint,13,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,14,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Unset without a standby site.
+	Standby       *StandbyStatus `protobuf:"bytes,45,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1133,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1146,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatusResponse) GetClusterId() string {
@@ -1052,6 +1247,13 @@ func (x *StatusResponse) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *StatusResponse) GetStandby() *StandbyStatus {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
 type ListNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1060,7 +1262,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1274,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1287,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type ListNodesResponse struct {
@@ -1097,7 +1299,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1311,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1324,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeStatus {
@@ -1143,7 +1345,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1357,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1370,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -1195,7 +1397,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1409,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1422,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainResponse) GetRemainingGroupCount() uint32 {
@@ -1241,7 +1443,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1455,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1468,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RemoveRequest) GetNodeId() uint32 {
@@ -1293,7 +1495,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1507,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1520,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RemoveResponse) GetRemainingGroupCount() uint32 {
@@ -1344,7 +1546,7 @@ type SafeToStopRequest struct {
 
 func (x *SafeToStopRequest) Reset() {
 	*x = SafeToStopRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1558,7 @@ func (x *SafeToStopRequest) String() string {
 func (*SafeToStopRequest) ProtoMessage() {}
 
 func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1571,7 @@ func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*SafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SafeToStopRequest) GetNodeIds() []uint32 {
@@ -1389,7 +1591,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1603,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1616,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SafeToStopResponse) GetIsSafe() bool {
@@ -1442,7 +1644,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1656,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1669,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConfirmDiskRequest) GetNodeId() uint32 {
@@ -1492,7 +1694,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1706,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1719,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 type SetConfigRequest struct {
@@ -1525,13 +1727,15 @@ type SetConfigRequest struct {
 	// 0 leaves a setting unchanged.
 	RetentionMs   uint64 `protobuf:"varint,1,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	RepairGraceMs uint64 `protobuf:"varint,2,opt,name=repair_grace_ms,json=repairGraceMs,proto3" json:"repair_grace_ms,omitempty"`
+	// An empty name deletes the standby replicas.
+	StandbySite   *string `protobuf:"bytes,3,opt,name=standby_site,json=standbySite,proto3,oneof" json:"standby_site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetConfigRequest) Reset() {
 	*x = SetConfigRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1747,7 @@ func (x *SetConfigRequest) String() string {
 func (*SetConfigRequest) ProtoMessage() {}
 
 func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1760,7 @@ func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfigRequest.ProtoReflect.Descriptor instead.
 func (*SetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetConfigRequest) GetRetentionMs() uint64 {
@@ -1573,6 +1777,13 @@ func (x *SetConfigRequest) GetRepairGraceMs() uint64 {
 	return 0
 }
 
+func (x *SetConfigRequest) GetStandbySite() string {
+	if x != nil && x.StandbySite != nil {
+		return *x.StandbySite
+	}
+	return ""
+}
+
 type ListConsumersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1581,7 +1792,7 @@ type ListConsumersRequest struct {
 
 func (x *ListConsumersRequest) Reset() {
 	*x = ListConsumersRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1804,7 @@ func (x *ListConsumersRequest) String() string {
 func (*ListConsumersRequest) ProtoMessage() {}
 
 func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1817,7 @@ func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*ListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type ConsumerStatus struct {
@@ -1641,7 +1852,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1864,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1877,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ConsumerStatus) GetName() string {
@@ -1789,7 +2000,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2012,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2025,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SlotStatus) GetId() string {
@@ -1861,7 +2072,7 @@ type ListConsumersResponse struct {
 
 func (x *ListConsumersResponse) Reset() {
 	*x = ListConsumersResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2084,7 @@ func (x *ListConsumersResponse) String() string {
 func (*ListConsumersResponse) ProtoMessage() {}
 
 func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2097,7 @@ func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersResponse.ProtoReflect.Descriptor instead.
 func (*ListConsumersResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
@@ -1907,7 +2118,7 @@ type HoldConsumerRequest struct {
 
 func (x *HoldConsumerRequest) Reset() {
 	*x = HoldConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2130,7 @@ func (x *HoldConsumerRequest) String() string {
 func (*HoldConsumerRequest) ProtoMessage() {}
 
 func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2143,7 @@ func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerRequest.ProtoReflect.Descriptor instead.
 func (*HoldConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HoldConsumerRequest) GetName() string {
@@ -1958,7 +2169,7 @@ type HoldConsumerResponse struct {
 
 func (x *HoldConsumerResponse) Reset() {
 	*x = HoldConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2181,7 @@ func (x *HoldConsumerResponse) String() string {
 func (*HoldConsumerResponse) ProtoMessage() {}
 
 func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2194,7 @@ func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerResponse.ProtoReflect.Descriptor instead.
 func (*HoldConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HoldConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2002,7 +2213,7 @@ type ReleaseConsumerRequest struct {
 
 func (x *ReleaseConsumerRequest) Reset() {
 	*x = ReleaseConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2225,7 @@ func (x *ReleaseConsumerRequest) String() string {
 func (*ReleaseConsumerRequest) ProtoMessage() {}
 
 func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2238,7 @@ func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReleaseConsumerRequest) GetName() string {
@@ -2045,7 +2256,7 @@ type ReleaseConsumerResponse struct {
 
 func (x *ReleaseConsumerResponse) Reset() {
 	*x = ReleaseConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2268,7 @@ func (x *ReleaseConsumerResponse) String() string {
 func (*ReleaseConsumerResponse) ProtoMessage() {}
 
 func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2281,7 @@ func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type SeekConsumerRequest struct {
@@ -2088,7 +2299,7 @@ type SeekConsumerRequest struct {
 
 func (x *SeekConsumerRequest) Reset() {
 	*x = SeekConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2311,7 @@ func (x *SeekConsumerRequest) String() string {
 func (*SeekConsumerRequest) ProtoMessage() {}
 
 func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2324,7 @@ func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerRequest.ProtoReflect.Descriptor instead.
 func (*SeekConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SeekConsumerRequest) GetName() string {
@@ -2153,7 +2364,7 @@ type SeekConsumerResponse struct {
 
 func (x *SeekConsumerResponse) Reset() {
 	*x = SeekConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2376,7 @@ func (x *SeekConsumerResponse) String() string {
 func (*SeekConsumerResponse) ProtoMessage() {}
 
 func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2389,7 @@ func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerResponse.ProtoReflect.Descriptor instead.
 func (*SeekConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SeekConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2203,7 +2414,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2426,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2439,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -2268,7 +2479,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2280,7 +2491,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2293,7 +2504,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2322,7 +2533,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2545,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2558,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Token) GetName() string {
@@ -2411,7 +2622,7 @@ type SetTokenRequest struct {
 
 func (x *SetTokenRequest) Reset() {
 	*x = SetTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2634,7 @@ func (x *SetTokenRequest) String() string {
 func (*SetTokenRequest) ProtoMessage() {}
 
 func (x *SetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2647,7 @@ func (x *SetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTokenRequest.ProtoReflect.Descriptor instead.
 func (*SetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetTokenRequest) GetName() string {
@@ -2472,7 +2683,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2695,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2708,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -2541,7 +2752,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2764,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2777,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2598,7 +2809,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2821,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2834,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListTokensResponse struct {
@@ -2635,7 +2846,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2858,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2871,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2679,7 +2890,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2902,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2915,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2731,7 +2942,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2954,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2967,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -2797,7 +3008,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +3020,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3033,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -2836,13 +3047,15 @@ var File_api_rootdiff_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\"\xa0\x01\n" +
+	"\x1bapi/rootdiff/v1/admin.proto\x12\vrootdiff.v1\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\"\xe6\x01\n" +
 	"\rClusterConfig\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12!\n" +
 	"\fretention_ms\x18\x03 \x01(\x04R\vretentionMs\x12&\n" +
-	"\x0frepair_grace_ms\x18\x04 \x01(\x04R\rrepairGraceMs\"\x7f\n" +
+	"\x0frepair_grace_ms\x18\x04 \x01(\x04R\rrepairGraceMs\x12!\n" +
+	"\fprimary_site\x18\x05 \x01(\tR\vprimarySite\x12!\n" +
+	"\fstandby_site\x18\x06 \x01(\tR\vstandbySite\"\x7f\n" +
 	"\vInitRequest\x122\n" +
 	"\x06config\x18\x01 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12\x1d\n" +
 	"\n" +
@@ -2854,7 +3067,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x06config\x18\x02 \x01(\v2\x1a.rootdiff.v1.ClusterConfigR\x06config\x12\x1d\n" +
 	"\n" +
-	"node_count\x18\x03 \x01(\rR\tnodeCount\"\x91\x05\n" +
+	"node_count\x18\x03 \x01(\rR\tnodeCount\"\xc4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
@@ -2876,7 +3089,10 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\arelease\x18\x0f \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\x10 \x01(\rR\x16supportedFormatVersion\x12%\n" +
 	"\x0ehealth_problem\x18\x14 \x01(\tR\rhealthProblem\x12,\n" +
-	"\x12disk_proof_problem\x18\x15 \x01(\tR\x10diskProofProblem\"\xa4\x02\n" +
+	"\x12disk_proof_problem\x18\x15 \x01(\tR\x10diskProofProblem\x12\x12\n" +
+	"\x04site\x18- \x01(\tR\x04site\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18. \x01(\bR\tisStandby\"\xce\x02\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x19\n" +
@@ -2888,12 +3104,23 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\bproblems\x18\a \x03(\tR\bproblems\x12\x1b\n" +
 	"\tkey_count\x18\b \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"\x82\x01\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12(\n" +
+	"\x10standby_node_ids\x18- \x03(\rR\x0estandbyNodeIds\"\xe2\x01\n" +
+	"\rStandbyStatus\x12\x15\n" +
+	"\x06lag_ms\x18\x01 \x01(\x04R\x05lagMs\x120\n" +
+	"\x14building_group_count\x18\x02 \x01(\rR\x12buildingGroupCount\x12.\n" +
+	"\x13lagging_group_count\x18\x03 \x01(\rR\x11laggingGroupCount\x122\n" +
+	"\x15switching_group_count\x18\x04 \x01(\rR\x13switchingGroupCount\x12$\n" +
+	"\x0eis_lag_unknown\x18\x05 \x01(\bR\fisLagUnknown\"'\n" +
+	"\x11SwitchOverRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xcf\x01\n" +
 	"\x0eRecoverRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\rR\vlostNodeIds\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\x12.\n" +
-	"\x13empties_lost_shards\x18\x03 \x01(\bR\x11emptiesLostShards\"\x9e\x02\n" +
+	"\x13empties_lost_shards\x18\x03 \x01(\bR\x11emptiesLostShards\x12\x1b\n" +
+	"\tlost_site\x18\x04 \x01(\tR\blostSite\x12.\n" +
+	"\x13was_standby_removed\x18\x05 \x01(\bR\x11wasStandbyRemoved\"\x9e\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vis_metadata\x18\x02 \x01(\bR\n" +
@@ -2911,7 +3138,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\v2\x1a.rootdiff.v1.GroupRecoveryR\x06groups\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
-	"all_shards\x18\x01 \x01(\bR\tallShards\"\xe8\x04\n" +
+	"all_shards\x18\x01 \x01(\bR\tallShards\"\x9e\x05\n" +
 	"\x0eStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
@@ -2930,7 +3157,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x0eformat_version\x18\f \x01(\rR\rformatVersion\x12\x1b\n" +
 	"\tkey_count\x18\r \x01(\x04R\bkeyCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x0e \x01(\x04R\tdiskBytes\"\x12\n" +
+	"disk_bytes\x18\x0e \x01(\x04R\tdiskBytes\x124\n" +
+	"\astandby\x18- \x01(\v2\x1a.rootdiff.v1.StandbyStatusR\astandby\"\x12\n" +
 	"\x10ListNodesRequest\"B\n" +
 	"\x11ListNodesResponse\x12-\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x17.rootdiff.v1.NodeStatusR\x05nodes\"?\n" +
@@ -2955,10 +3183,12 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x12ConfirmDiskRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12*\n" +
 	"\x11is_marker_deleted\x18\x02 \x01(\bR\x0fisMarkerDeleted\"\x15\n" +
-	"\x13ConfirmDiskResponse\"]\n" +
+	"\x13ConfirmDiskResponse\"\x96\x01\n" +
 	"\x10SetConfigRequest\x12!\n" +
 	"\fretention_ms\x18\x01 \x01(\x04R\vretentionMs\x12&\n" +
-	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\"\x16\n" +
+	"\x0frepair_grace_ms\x18\x02 \x01(\x04R\rrepairGraceMs\x12&\n" +
+	"\fstandby_site\x18\x03 \x01(\tH\x00R\vstandbySite\x88\x01\x01B\x0f\n" +
+	"\r_standby_site\"\x16\n" +
 	"\x14ListConsumersRequest\"\xa9\x04\n" +
 	"\x0eConsumerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -3063,7 +3293,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x1bRECOVERY_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_ACTION_RESTART\x10\x01\x12\x19\n" +
 	"\x15RECOVERY_ACTION_EMPTY\x10\x02\x12\x18\n" +
-	"\x14RECOVERY_ACTION_NONE\x10\x032\xd7\r\n" +
+	"\x14RECOVERY_ACTION_NONE\x10\x032\xa1\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -3073,7 +3303,9 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SafeToStop\x12\x1e.rootdiff.v1.SafeToStopRequest\x1a\x1f.rootdiff.v1.SafeToStopResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12D\n" +
-	"\aRecover\x12\x1b.rootdiff.v1.RecoverRequest\x1a\x1c.rootdiff.v1.RecoverResponse\x12F\n" +
+	"\aRecover\x12\x1b.rootdiff.v1.RecoverRequest\x1a\x1c.rootdiff.v1.RecoverResponse\x12H\n" +
+	"\n" +
+	"SwitchOver\x12\x1e.rootdiff.v1.SwitchOverRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12F\n" +
 	"\tSetConfig\x12\x1d.rootdiff.v1.SetConfigRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12V\n" +
 	"\rListConsumers\x12!.rootdiff.v1.ListConsumersRequest\x1a\".rootdiff.v1.ListConsumersResponse\x12Y\n" +
 	"\x0eRemoveConsumer\x12\".rootdiff.v1.RemoveConsumerRequest\x1a#.rootdiff.v1.RemoveConsumerResponse\x12S\n" +
@@ -3103,7 +3335,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                   // 0: rootdiff.v1.NodeState
 	(RecoveryAction)(0),              // 1: rootdiff.v1.RecoveryAction
@@ -3112,119 +3344,124 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*InitResponse)(nil),             // 4: rootdiff.v1.InitResponse
 	(*NodeStatus)(nil),               // 5: rootdiff.v1.NodeStatus
 	(*GroupStatus)(nil),              // 6: rootdiff.v1.GroupStatus
-	(*RecoverRequest)(nil),           // 7: rootdiff.v1.RecoverRequest
-	(*GroupRecovery)(nil),            // 8: rootdiff.v1.GroupRecovery
-	(*RecoverResponse)(nil),          // 9: rootdiff.v1.RecoverResponse
-	(*StatusRequest)(nil),            // 10: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),           // 11: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),         // 12: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 13: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),             // 14: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),            // 15: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),            // 16: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),           // 17: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),        // 18: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),       // 19: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),       // 20: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),      // 21: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),         // 22: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),     // 23: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),           // 24: rootdiff.v1.ConsumerStatus
-	(*SlotStatus)(nil),               // 25: rootdiff.v1.SlotStatus
-	(*ListConsumersResponse)(nil),    // 26: rootdiff.v1.ListConsumersResponse
-	(*HoldConsumerRequest)(nil),      // 27: rootdiff.v1.HoldConsumerRequest
-	(*HoldConsumerResponse)(nil),     // 28: rootdiff.v1.HoldConsumerResponse
-	(*ReleaseConsumerRequest)(nil),   // 29: rootdiff.v1.ReleaseConsumerRequest
-	(*ReleaseConsumerResponse)(nil),  // 30: rootdiff.v1.ReleaseConsumerResponse
-	(*SeekConsumerRequest)(nil),      // 31: rootdiff.v1.SeekConsumerRequest
-	(*SeekConsumerResponse)(nil),     // 32: rootdiff.v1.SeekConsumerResponse
-	(*RemoveConsumerRequest)(nil),    // 33: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),   // 34: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                    // 35: rootdiff.v1.Token
-	(*SetTokenRequest)(nil),          // 36: rootdiff.v1.SetTokenRequest
-	(*CreateTokenRequest)(nil),       // 37: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 38: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 39: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 40: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 41: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 42: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),   // 43: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),           // 44: rootdiff.v1.BlockingMember
-	(*AddExpiryRuleRequest)(nil),     // 45: rootdiff.v1.AddExpiryRuleRequest
-	(*ListExpiryRulesRequest)(nil),   // 46: rootdiff.v1.ListExpiryRulesRequest
-	(*RemoveExpiryRuleRequest)(nil),  // 47: rootdiff.v1.RemoveExpiryRuleRequest
-	(*ExpiryRule)(nil),               // 48: rootdiff.v1.ExpiryRule
-	(*ListExpiryRulesResponse)(nil),  // 49: rootdiff.v1.ListExpiryRulesResponse
-	(*RemoveExpiryRuleResponse)(nil), // 50: rootdiff.v1.RemoveExpiryRuleResponse
+	(*StandbyStatus)(nil),            // 7: rootdiff.v1.StandbyStatus
+	(*SwitchOverRequest)(nil),        // 8: rootdiff.v1.SwitchOverRequest
+	(*RecoverRequest)(nil),           // 9: rootdiff.v1.RecoverRequest
+	(*GroupRecovery)(nil),            // 10: rootdiff.v1.GroupRecovery
+	(*RecoverResponse)(nil),          // 11: rootdiff.v1.RecoverResponse
+	(*StatusRequest)(nil),            // 12: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),           // 13: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),         // 14: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 15: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 16: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),            // 17: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),            // 18: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),           // 19: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),        // 20: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),       // 21: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),       // 22: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),      // 23: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),         // 24: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),     // 25: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),           // 26: rootdiff.v1.ConsumerStatus
+	(*SlotStatus)(nil),               // 27: rootdiff.v1.SlotStatus
+	(*ListConsumersResponse)(nil),    // 28: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),      // 29: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),     // 30: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),   // 31: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil),  // 32: rootdiff.v1.ReleaseConsumerResponse
+	(*SeekConsumerRequest)(nil),      // 33: rootdiff.v1.SeekConsumerRequest
+	(*SeekConsumerResponse)(nil),     // 34: rootdiff.v1.SeekConsumerResponse
+	(*RemoveConsumerRequest)(nil),    // 35: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),   // 36: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                    // 37: rootdiff.v1.Token
+	(*SetTokenRequest)(nil),          // 38: rootdiff.v1.SetTokenRequest
+	(*CreateTokenRequest)(nil),       // 39: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 40: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 41: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 42: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 43: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 44: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),   // 45: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),           // 46: rootdiff.v1.BlockingMember
+	(*AddExpiryRuleRequest)(nil),     // 47: rootdiff.v1.AddExpiryRuleRequest
+	(*ListExpiryRulesRequest)(nil),   // 48: rootdiff.v1.ListExpiryRulesRequest
+	(*RemoveExpiryRuleRequest)(nil),  // 49: rootdiff.v1.RemoveExpiryRuleRequest
+	(*ExpiryRule)(nil),               // 50: rootdiff.v1.ExpiryRule
+	(*ListExpiryRulesResponse)(nil),  // 51: rootdiff.v1.ListExpiryRulesResponse
+	(*RemoveExpiryRuleResponse)(nil), // 52: rootdiff.v1.RemoveExpiryRuleResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
 	2,  // 1: rootdiff.v1.InitResponse.config:type_name -> rootdiff.v1.ClusterConfig
 	0,  // 2: rootdiff.v1.NodeStatus.state:type_name -> rootdiff.v1.NodeState
 	1,  // 3: rootdiff.v1.GroupRecovery.action:type_name -> rootdiff.v1.RecoveryAction
-	8,  // 4: rootdiff.v1.RecoverResponse.groups:type_name -> rootdiff.v1.GroupRecovery
+	10, // 4: rootdiff.v1.RecoverResponse.groups:type_name -> rootdiff.v1.GroupRecovery
 	2,  // 5: rootdiff.v1.StatusResponse.config:type_name -> rootdiff.v1.ClusterConfig
 	6,  // 6: rootdiff.v1.StatusResponse.metadata:type_name -> rootdiff.v1.GroupStatus
 	5,  // 7: rootdiff.v1.StatusResponse.nodes:type_name -> rootdiff.v1.NodeStatus
 	6,  // 8: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
-	5,  // 9: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	44, // 10: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
-	25, // 11: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
-	24, // 12: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	24, // 13: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	24, // 14: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	24, // 15: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	35, // 16: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	35, // 17: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
-	3,  // 18: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	10, // 19: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	12, // 20: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	14, // 21: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	16, // 22: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	18, // 23: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	20, // 24: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
-	7,  // 25: rootdiff.v1.Admin.Recover:input_type -> rootdiff.v1.RecoverRequest
-	22, // 26: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	23, // 27: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	33, // 28: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	27, // 29: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	29, // 30: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	31, // 31: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
-	45, // 32: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
-	46, // 33: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
-	47, // 34: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
-	37, // 35: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	36, // 36: rootdiff.v1.Admin.SetToken:input_type -> rootdiff.v1.SetTokenRequest
-	39, // 37: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	41, // 38: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	43, // 39: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	4,  // 40: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	11, // 41: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	13, // 42: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	15, // 43: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	17, // 44: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	19, // 45: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	21, // 46: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	9,  // 47: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
-	2,  // 48: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	26, // 49: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	34, // 50: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	28, // 51: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	30, // 52: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	32, // 53: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
-	48, // 54: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
-	49, // 55: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
-	50, // 56: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
-	38, // 57: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	35, // 58: rootdiff.v1.Admin.SetToken:output_type -> rootdiff.v1.Token
-	40, // 59: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	42, // 60: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	42, // 61: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	40, // [40:62] is the sub-list for method output_type
-	18, // [18:40] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 9: rootdiff.v1.StatusResponse.standby:type_name -> rootdiff.v1.StandbyStatus
+	5,  // 10: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
+	46, // 11: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	27, // 12: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
+	26, // 13: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	26, // 14: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	26, // 15: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	26, // 16: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	37, // 17: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	37, // 18: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	3,  // 19: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
+	12, // 20: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	14, // 21: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	16, // 22: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	18, // 23: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	20, // 24: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	22, // 25: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	9,  // 26: rootdiff.v1.Admin.Recover:input_type -> rootdiff.v1.RecoverRequest
+	8,  // 27: rootdiff.v1.Admin.SwitchOver:input_type -> rootdiff.v1.SwitchOverRequest
+	24, // 28: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	25, // 29: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	35, // 30: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	29, // 31: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	31, // 32: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	33, // 33: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
+	47, // 34: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
+	48, // 35: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
+	49, // 36: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
+	39, // 37: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	38, // 38: rootdiff.v1.Admin.SetToken:input_type -> rootdiff.v1.SetTokenRequest
+	41, // 39: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	43, // 40: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	45, // 41: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	4,  // 42: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	13, // 43: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	15, // 44: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	17, // 45: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	19, // 46: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	21, // 47: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	23, // 48: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	11, // 49: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
+	2,  // 50: rootdiff.v1.Admin.SwitchOver:output_type -> rootdiff.v1.ClusterConfig
+	2,  // 51: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	28, // 52: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	36, // 53: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	30, // 54: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	32, // 55: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	34, // 56: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	50, // 57: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
+	51, // 58: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
+	52, // 59: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
+	40, // 60: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	37, // 61: rootdiff.v1.Admin.SetToken:output_type -> rootdiff.v1.Token
+	42, // 62: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	44, // 63: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	44, // 64: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	42, // [42:65] is the sub-list for method output_type
+	19, // [19:42] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_admin_proto_init() }
@@ -3234,16 +3471,17 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	}
 	file_api_rootdiff_v1_expiry_proto_init()
 	file_api_rootdiff_v1_groups_proto_init()
-	file_api_rootdiff_v1_admin_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_rootdiff_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_rootdiff_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

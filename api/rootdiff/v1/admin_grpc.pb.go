@@ -27,6 +27,7 @@ const (
 	Admin_SafeToStop_FullMethodName       = "/rootdiff.v1.Admin/SafeToStop"
 	Admin_ConfirmDisk_FullMethodName      = "/rootdiff.v1.Admin/ConfirmDisk"
 	Admin_Recover_FullMethodName          = "/rootdiff.v1.Admin/Recover"
+	Admin_SwitchOver_FullMethodName       = "/rootdiff.v1.Admin/SwitchOver"
 	Admin_SetConfig_FullMethodName        = "/rootdiff.v1.Admin/SetConfig"
 	Admin_ListConsumers_FullMethodName    = "/rootdiff.v1.Admin/ListConsumers"
 	Admin_RemoveConsumer_FullMethodName   = "/rootdiff.v1.Admin/RemoveConsumer"
@@ -68,6 +69,8 @@ type AdminClient interface {
 	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
 	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// SwitchOver makes the standby site the primary one, and the reverse. It returns at once. The groups follow, and lose nothing.
+	SwitchOver(ctx context.Context, in *SwitchOverRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
 	SetConfig(ctx context.Context, in *SetConfigRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
 	ListConsumers(ctx context.Context, in *ListConsumersRequest, opts ...grpc.CallOption) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
@@ -173,6 +176,16 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverResponse)
 	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SwitchOver(ctx context.Context, in *SwitchOverRequest, opts ...grpc.CallOption) (*ClusterConfig, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterConfig)
+	err := c.cc.Invoke(ctx, Admin_SwitchOver_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -344,6 +357,8 @@ type AdminServer interface {
 	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
 	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// SwitchOver makes the standby site the primary one, and the reverse. It returns at once. The groups follow, and lose nothing.
+	SwitchOver(context.Context, *SwitchOverRequest) (*ClusterConfig, error)
 	SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error)
 	ListConsumers(context.Context, *ListConsumersRequest) (*ListConsumersResponse, error)
 	// RemoveConsumer forgets a retired consumer. One that still runs is listed again after its next report.
@@ -398,6 +413,9 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) SwitchOver(context.Context, *SwitchOverRequest) (*ClusterConfig, error) {
+	return nil, status.Error(codes.Unimplemented, "method SwitchOver not implemented")
 }
 func (UnimplementedAdminServer) SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetConfig not implemented")
@@ -602,6 +620,24 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SwitchOver_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SwitchOverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SwitchOver(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SwitchOver_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SwitchOver(ctx, req.(*SwitchOverRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -896,6 +932,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "SwitchOver",
+			Handler:    _Admin_SwitchOver_Handler,
 		},
 		{
 			MethodName: "SetConfig",

@@ -29,7 +29,9 @@ type ConfirmCursorsRequest struct {
 	// The member that is alive, for a stream with keep_alive. cursors may then be empty.
 	Member string `protobuf:"bytes,4,opt,name=member,proto3" json:"member,omitempty"`
 	// The member applies no further batch of any stream, so its shards pass on although some are unconfirmed.
-	IsLeaving     bool `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving bool `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	// The FollowRequest.run_id that is leaving. Stored cursors without a fenced sink require it, unless the node has generated member.
+	RunId         string `protobuf:"bytes,6,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (x *ConfirmCursorsRequest) GetIsLeaving() bool {
 	return false
 }
 
+func (x *ConfirmCursorsRequest) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
 type ConfirmCursorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -166,6 +175,7 @@ type GroupHeartbeat struct {
 	AnswerCount uint64 `protobuf:"varint,18,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
 	// As in FollowRequest.
 	HasFencedSink bool `protobuf:"varint,19,opt,name=has_fenced_sink,json=hasFencedSink,proto3" json:"has_fenced_sink,omitempty"`
+	IsStandbyOnly bool `protobuf:"varint,45,opt,name=is_standby_only,json=isStandbyOnly,proto3" json:"is_standby_only,omitempty"`
 	// With stores_cursors: the leases that the member has adopted, each until a heartbeat with is_ended is answered.
 	// Otherwise: the shards of a member that confirms its batches separately.
 	Leases []*HeldLease `protobuf:"bytes,21,rep,name=leases,proto3" json:"leases,omitempty"`
@@ -175,6 +185,8 @@ type GroupHeartbeat struct {
 	IsLast bool `protobuf:"varint,23,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// From GroupAssignment.other_process_id. It declares that this process applies no further batch.
 	ReplacedProcessId uint64 `protobuf:"fixed64,24,opt,name=replaced_process_id,json=replacedProcessId,proto3" json:"replaced_process_id,omitempty"`
+	// As in FollowRequest and ConfirmCursorsRequest.
+	RunId string `protobuf:"bytes,26,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// With stores_cursors: the consumer applies its batches after the process has passed them on, and may outlive it. Such a process
 	// inherits the shards of the one that it replaces.
 	DefersConfirmation bool `protobuf:"varint,25,opt,name=defers_confirmation,json=defersConfirmation,proto3" json:"defers_confirmation,omitempty"`
@@ -320,6 +332,13 @@ func (x *GroupHeartbeat) GetHasFencedSink() bool {
 	return false
 }
 
+func (x *GroupHeartbeat) GetIsStandbyOnly() bool {
+	if x != nil {
+		return x.IsStandbyOnly
+	}
+	return false
+}
+
 func (x *GroupHeartbeat) GetLeases() []*HeldLease {
 	if x != nil {
 		return x.Leases
@@ -346,6 +365,13 @@ func (x *GroupHeartbeat) GetReplacedProcessId() uint64 {
 		return x.ReplacedProcessId
 	}
 	return 0
+}
+
+func (x *GroupHeartbeat) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
 }
 
 func (x *GroupHeartbeat) GetDefersConfirmation() bool {
@@ -750,15 +776,16 @@ var File_api_rootdiff_v1_groups_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"\x9a\x01\n" +
+	"\x1capi/rootdiff/v1/groups.proto\x12\vrootdiff.v1\"\xb1\x01\n" +
 	"\x15ConfirmCursorsRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x18\n" +
 	"\acursors\x18\x03 \x03(\tR\acursors\x12\x16\n" +
 	"\x06member\x18\x04 \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xbf\x06\n" +
+	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12\x15\n" +
+	"\x06run_id\x18\x06 \x01(\tR\x05runId\"\x18\n" +
+	"\x16ConfirmCursorsResponse\"\xfe\x06\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -779,12 +806,14 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x11 \x01(\x06R\tprocessId\x12!\n" +
 	"\fanswer_count\x18\x12 \x01(\x04R\vanswerCount\x12&\n" +
-	"\x0fhas_fenced_sink\x18\x13 \x01(\bR\rhasFencedSink\x12.\n" +
+	"\x0fhas_fenced_sink\x18\x13 \x01(\bR\rhasFencedSink\x12&\n" +
+	"\x0fis_standby_only\x18- \x01(\bR\risStandbyOnly\x12.\n" +
 	"\x06leases\x18\x15 \x03(\v2\x16.rootdiff.v1.HeldLeaseR\x06leases\x12\x1d\n" +
 	"\n" +
 	"is_stalled\x18\x16 \x01(\bR\tisStalled\x12\x17\n" +
 	"\ais_last\x18\x17 \x01(\bR\x06isLast\x12.\n" +
-	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessId\x12/\n" +
+	"\x13replaced_process_id\x18\x18 \x01(\x06R\x11replacedProcessId\x12\x15\n" +
+	"\x06run_id\x18\x1a \x01(\tR\x05runId\x12/\n" +
 	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmation\x12\x1f\n" +
 	"\vidle_shards\x18( \x03(\rR\n" +
 	"idleShards\x12)\n" +

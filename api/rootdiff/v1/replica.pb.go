@@ -91,8 +91,12 @@ type Topology struct {
 	RecoveryGenerations map[uint32]uint64 `protobuf:"bytes,41,rep,name=recovery_generations,json=recoveryGenerations,proto3" json:"recovery_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The rules themselves name prefixes, and so need the admin right.
 	ExpiryRuleCount uint32 `protobuf:"varint,42,opt,name=expiry_rule_count,json=expiryRuleCount,proto3" json:"expiry_rule_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The members outside the primary site that serve no shard. Ask them for the topology only if no other node answers.
+	StandbyNodes []*Node `protobuf:"bytes,45,rep,name=standby_nodes,json=standbyNodes,proto3" json:"standby_nodes,omitempty"`
+	// As recovery_generations, for the last restart that may have lost a root which a PageRead with is_standby_only has reached.
+	StandbyLossGenerations map[uint32]uint64 `protobuf:"bytes,46,rep,name=standby_loss_generations,json=standbyLossGenerations,proto3" json:"standby_loss_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -223,12 +227,27 @@ func (x *Topology) GetExpiryRuleCount() uint32 {
 	return 0
 }
 
+func (x *Topology) GetStandbyNodes() []*Node {
+	if x != nil {
+		return x.StandbyNodes
+	}
+	return nil
+}
+
+func (x *Topology) GetStandbyLossGenerations() map[uint32]uint64 {
+	if x != nil {
+		return x.StandbyLossGenerations
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	GrpcAddress   string                 `protobuf:"bytes,2,opt,name=grpc_address,json=grpcAddress,proto3" json:"grpc_address,omitempty"`
 	HttpAddress   string                 `protobuf:"bytes,3,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	Site          string                 `protobuf:"bytes,45,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +306,13 @@ func (x *Node) GetHttpAddress() string {
 func (x *Node) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *Node) GetSite() string {
+	if x != nil {
+		return x.Site
 	}
 	return ""
 }
@@ -964,8 +990,14 @@ type PageRead struct {
 	// delete if the key is absent. The diff then leads to to from any mixture of those roots.
 	IncludesRevertedKeys bool `protobuf:"varint,25,opt,name=includes_reverted_keys,json=includesRevertedKeys,proto3" json:"includes_reverted_keys,omitempty"`
 	// The slot that the cursor of the page will name, or 0. If the name is held and the slot is not open, the answer is slot_closed.
-	SlotNameHash  uint64 `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
-	SlotNumber    uint64 `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
+	SlotNameHash uint64 `protobuf:"fixed64,30,opt,name=slot_name_hash,json=slotNameHash,proto3" json:"slot_name_hash,omitempty"`
+	SlotNumber   uint64 `protobuf:"fixed64,31,opt,name=slot_number,json=slotNumber,proto3" json:"slot_number,omitempty"`
+	// Returns change_count without the changes, and split_keys that divide them into pages of max_bytes and max_changes.
+	IsOutline bool `protobuf:"varint,60,opt,name=is_outline,json=isOutline,proto3" json:"is_outline,omitempty"`
+	// Unless 0, an outline may skip all but about this many of the last keys. Its first split key then ends the skipped range.
+	TailKeyCount uint32 `protobuf:"varint,61,opt,name=tail_key_count,json=tailKeyCount,proto3" json:"tail_key_count,omitempty"`
+	// If the shard has a standby replica, the page waits until that has stored the target, or fails with unavailable.
+	IsStandbyOnly bool `protobuf:"varint,45,opt,name=is_standby_only,json=isStandbyOnly,proto3" json:"is_standby_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,6 +1179,27 @@ func (x *PageRead) GetSlotNumber() uint64 {
 	return 0
 }
 
+func (x *PageRead) GetIsOutline() bool {
+	if x != nil {
+		return x.IsOutline
+	}
+	return false
+}
+
+func (x *PageRead) GetTailKeyCount() uint32 {
+	if x != nil {
+		return x.TailKeyCount
+	}
+	return 0
+}
+
+func (x *PageRead) GetIsStandbyOnly() bool {
+	if x != nil {
+		return x.IsStandbyOnly
+	}
+	return false
+}
+
 type PageReadResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1166,8 +1219,10 @@ type PageReadResult struct {
 	IsToEarlier bool `protobuf:"varint,10,opt,name=is_to_earlier,json=isToEarlier,proto3" json:"is_to_earlier,omitempty"`
 	// Ascending keys between last_key and the request's end_key, inside its prefixes; see split_bytes.
 	SplitKeys [][]byte `protobuf:"bytes,20,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	// True if changes is one MinLZ block.
+	// True if changes is one MinLZ block, whose decoder needs version 1.1 of that format.
 	IsCompressed bool `protobuf:"varint,21,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// True if that block holds a bundle of the changes, with values as they are stored; see internal/base/symbolcode/bundle.go.
+	IsBundle bool `protobuf:"varint,23,opt,name=is_bundle,json=isBundle,proto3" json:"is_bundle,omitempty"`
 	// Set if the node counts the diff as bulk work: the time from reading the request until the page was ready.
 	// The rest of the page's latency is transit, and a client should request less while that rises.
 	BulkServiceUs uint64 `protobuf:"varint,22,opt,name=bulk_service_us,json=bulkServiceUs,proto3" json:"bulk_service_us,omitempty"`
@@ -1293,6 +1348,13 @@ func (x *PageReadResult) GetIsCompressed() bool {
 	return false
 }
 
+func (x *PageReadResult) GetIsBundle() bool {
+	if x != nil {
+		return x.IsBundle
+	}
+	return false
+}
+
 func (x *PageReadResult) GetBulkServiceUs() uint64 {
 	if x != nil {
 		return x.BulkServiceUs
@@ -1374,8 +1436,10 @@ type Frame struct {
 	// Packed depth histories, in the order of doorbells. They give the minimum depth since any cursor, whereas
 	// the depth in a doorbell covers the changes since the stream's previous one.
 	DepthHistories []byte `protobuf:"bytes,5,opt,name=depth_histories,json=depthHistories,proto3" json:"depth_histories,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The stale shards of which the relay hears most replicas. They are late or have no leader, so another relay would do no better.
+	ReachedShards []uint32 `protobuf:"varint,6,rep,packed,name=reached_shards,json=reachedShards,proto3" json:"reached_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -1439,6 +1503,13 @@ func (x *Frame) GetRelayClockUs() uint64 {
 func (x *Frame) GetDepthHistories() []byte {
 	if x != nil {
 		return x.DepthHistories
+	}
+	return nil
+}
+
+func (x *Frame) GetReachedShards() []uint32 {
+	if x != nil {
+		return x.ReachedShards
 	}
 	return nil
 }
@@ -1801,7 +1872,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xa8\x05\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x98\a\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1818,15 +1889,21 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
 	"\x0elost_addresses\x18( \x03(\tR\rlostAddresses\x12a\n" +
 	"\x14recovery_generations\x18) \x03(\v2..rootdiff.v1.Topology.RecoveryGenerationsEntryR\x13recoveryGenerations\x12*\n" +
-	"\x11expiry_rule_count\x18* \x01(\rR\x0fexpiryRuleCount\x1aF\n" +
+	"\x11expiry_rule_count\x18* \x01(\rR\x0fexpiryRuleCount\x126\n" +
+	"\rstandby_nodes\x18- \x03(\v2\x11.rootdiff.v1.NodeR\fstandbyNodes\x12k\n" +
+	"\x18standby_loss_generations\x18. \x03(\v21.rootdiff.v1.Topology.StandbyLossGenerationsEntryR\x16standbyLossGenerations\x1aF\n" +
 	"\x18RecoveryGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
+	"\x1bStandbyLossGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x84\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12!\n" +
 	"\fhttp_address\x18\x03 \x01(\tR\vhttpAddress\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\"U\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04site\x18- \x01(\tR\x04site\"U\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12(\n" +
 	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xc6\x01\n" +
@@ -1879,7 +1956,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
 	"\x04root\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04root\x12\x16\n" +
-	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xc5\x05\n" +
+	"\x06leader\x18\x04 \x01(\rR\x06leader\"\xb2\x06\n" +
 	"\bPageRead\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
@@ -1909,7 +1986,11 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x16includes_reverted_keys\x18\x19 \x01(\bR\x14includesRevertedKeys\x12$\n" +
 	"\x0eslot_name_hash\x18\x1e \x01(\x06R\fslotNameHash\x12\x1f\n" +
 	"\vslot_number\x18\x1f \x01(\x06R\n" +
-	"slotNumber\"\xf5\x03\n" +
+	"slotNumber\x12\x1d\n" +
+	"\n" +
+	"is_outline\x18< \x01(\bR\tisOutline\x12$\n" +
+	"\x0etail_key_count\x18= \x01(\rR\ftailKeyCount\x12&\n" +
+	"\x0fis_standby_only\x18- \x01(\bR\risStandbyOnly\"\x92\x04\n" +
 	"\x0ePageReadResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.rootdiff.v1.ErrorR\x05error\x12%\n" +
@@ -1924,18 +2005,20 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	" \x01(\bR\visToEarlier\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x14 \x03(\fR\tsplitKeys\x12#\n" +
-	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\x12&\n" +
+	"\ris_compressed\x18\x15 \x01(\bR\fisCompressed\x12\x1b\n" +
+	"\tis_bundle\x18\x17 \x01(\bR\bisBundle\x12&\n" +
 	"\x0fbulk_service_us\x18\x16 \x01(\x04R\rbulkServiceUs\x12\x14\n" +
 	"\x05depth\x18\v \x01(\rR\x05depth\x12-\n" +
 	"\x13is_from_age_unknown\x18\x1e \x01(\bR\x10isFromAgeUnknown\",\n" +
 	"\x12WatchFramesRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xbd\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xe4\x01\n" +
 	"\x05Frame\x12\x1c\n" +
 	"\tdoorbells\x18\x01 \x01(\fR\tdoorbells\x12!\n" +
 	"\fstale_shards\x18\x02 \x03(\rR\vstaleShards\x12$\n" +
 	"\x0erelay_node_ids\x18\x03 \x03(\rR\frelayNodeIds\x12$\n" +
 	"\x0erelay_clock_us\x18\x04 \x01(\x04R\frelayClockUs\x12'\n" +
-	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\"\xe2\x04\n" +
+	"\x0fdepth_histories\x18\x05 \x01(\fR\x0edepthHistories\x12%\n" +
+	"\x0ereached_shards\x18\x06 \x03(\rR\rreachedShards\"\xe2\x04\n" +
 	"\x0eConsumerReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1f\n" +
@@ -1981,7 +2064,7 @@ func file_api_rootdiff_v1_replica_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_replica_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_rootdiff_v1_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*GetTopologyRequest)(nil),     // 0: rootdiff.v1.GetTopologyRequest
 	(*Topology)(nil),               // 1: rootdiff.v1.Topology
@@ -2004,31 +2087,34 @@ var file_api_rootdiff_v1_replica_proto_goTypes = []any{
 	(*ReopenSlotRequest)(nil),      // 18: rootdiff.v1.ReopenSlotRequest
 	(*ReopenSlotResponse)(nil),     // 19: rootdiff.v1.ReopenSlotResponse
 	nil,                            // 20: rootdiff.v1.Topology.RecoveryGenerationsEntry
+	nil,                            // 21: rootdiff.v1.Topology.StandbyLossGenerationsEntry
 }
 var file_api_rootdiff_v1_replica_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.Topology.nodes:type_name -> rootdiff.v1.Node
 	3,  // 1: rootdiff.v1.Topology.shards:type_name -> rootdiff.v1.ShardPlacement
 	20, // 2: rootdiff.v1.Topology.recovery_generations:type_name -> rootdiff.v1.Topology.RecoveryGenerationsEntry
-	8,  // 3: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
-	10, // 4: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
-	12, // 5: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
-	9,  // 6: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
-	11, // 7: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
-	13, // 8: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
-	6,  // 9: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 10: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
-	6,  // 11: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 12: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
-	7,  // 13: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
-	7,  // 14: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
-	6,  // 15: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
-	7,  // 16: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
-	7,  // 17: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 3: rootdiff.v1.Topology.standby_nodes:type_name -> rootdiff.v1.Node
+	21, // 4: rootdiff.v1.Topology.standby_loss_generations:type_name -> rootdiff.v1.Topology.StandbyLossGenerationsEntry
+	8,  // 5: rootdiff.v1.Requests.reads:type_name -> rootdiff.v1.KeyRead
+	10, // 6: rootdiff.v1.Requests.roots:type_name -> rootdiff.v1.RootRead
+	12, // 7: rootdiff.v1.Requests.pages:type_name -> rootdiff.v1.PageRead
+	9,  // 8: rootdiff.v1.Responses.reads:type_name -> rootdiff.v1.KeyReadResult
+	11, // 9: rootdiff.v1.Responses.roots:type_name -> rootdiff.v1.RootReadResult
+	13, // 10: rootdiff.v1.Responses.pages:type_name -> rootdiff.v1.PageReadResult
+	6,  // 11: rootdiff.v1.KeyReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 12: rootdiff.v1.KeyReadResult.root:type_name -> rootdiff.v1.Root
+	6,  // 13: rootdiff.v1.RootReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 14: rootdiff.v1.RootReadResult.root:type_name -> rootdiff.v1.Root
+	7,  // 15: rootdiff.v1.PageRead.from:type_name -> rootdiff.v1.Root
+	7,  // 16: rootdiff.v1.PageRead.to:type_name -> rootdiff.v1.Root
+	6,  // 17: rootdiff.v1.PageReadResult.error:type_name -> rootdiff.v1.Error
+	7,  // 18: rootdiff.v1.PageReadResult.from:type_name -> rootdiff.v1.Root
+	7,  // 19: rootdiff.v1.PageReadResult.to:type_name -> rootdiff.v1.Root
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_replica_proto_init() }
@@ -2042,7 +2128,7 @@ func file_api_rootdiff_v1_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_replica_proto_rawDesc), len(file_api_rootdiff_v1_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

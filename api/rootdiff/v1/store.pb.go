@@ -123,7 +123,7 @@ func (x Change_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Change_Kind.Descriptor instead.
 func (Change_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27, 0}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Condition guards an operation. Unset means unconditional.
@@ -596,6 +596,347 @@ func (x *WriteResponse) GetChanged() bool {
 	return false
 }
 
+type WriteManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        []*BatchRequest        `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyRequest) Reset() {
+	*x = WriteManyRequest{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyRequest) ProtoMessage() {}
+
+func (x *WriteManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyRequest.ProtoReflect.Descriptor instead.
+func (*WriteManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WriteManyRequest) GetWrites() []*BatchRequest {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+// WriteResult has the fields of a WriteResponse, or else code and message.
+type WriteResult struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch      uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Changed    bool                   `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`
+	// The error code. It is empty if the write has succeeded.
+	Code          string `protobuf:"bytes,5,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteResult) Reset() {
+	*x = WriteResult{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteResult) ProtoMessage() {}
+
+func (x *WriteResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteResult.ProtoReflect.Descriptor instead.
+func (*WriteResult) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WriteResult) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *WriteResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WriteResult) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *WriteResult) GetChanged() bool {
+	if x != nil {
+		return x.Changed
+	}
+	return false
+}
+
+func (x *WriteResult) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *WriteResult) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type WriteManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the writes.
+	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteManyResponse) Reset() {
+	*x = WriteManyResponse{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteManyResponse) ProtoMessage() {}
+
+func (x *WriteManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteManyResponse.ProtoReflect.Descriptor instead.
+func (*WriteManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WriteManyResponse) GetResults() []*WriteResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type GetManyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Also return the hash of each value.
+	ValueHashes   bool `protobuf:"varint,2,opt,name=value_hashes,json=valueHashes,proto3" json:"value_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyRequest) Reset() {
+	*x = GetManyRequest{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyRequest) ProtoMessage() {}
+
+func (x *GetManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyRequest.ProtoReflect.Descriptor instead.
+func (*GetManyRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetManyRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *GetManyRequest) GetValueHashes() bool {
+	if x != nil {
+		return x.ValueHashes
+	}
+	return false
+}
+
+type OptionalRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Found         bool                   `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	ValueHash     []byte                 `protobuf:"bytes,4,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OptionalRecord) Reset() {
+	*x = OptionalRecord{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OptionalRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OptionalRecord) ProtoMessage() {}
+
+func (x *OptionalRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OptionalRecord.ProtoReflect.Descriptor instead.
+func (*OptionalRecord) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *OptionalRecord) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *OptionalRecord) GetFound() bool {
+	if x != nil {
+		return x.Found
+	}
+	return false
+}
+
+func (x *OptionalRecord) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *OptionalRecord) GetValueHash() []byte {
+	if x != nil {
+		return x.ValueHash
+	}
+	return nil
+}
+
+type GetManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of the keys.
+	Records       []*OptionalRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetManyResponse) Reset() {
+	*x = GetManyResponse{}
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetManyResponse) ProtoMessage() {}
+
+func (x *GetManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetManyResponse.ProtoReflect.Descriptor instead.
+func (*GetManyResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GetManyResponse) GetRecords() []*OptionalRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
 type GetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -610,7 +951,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +963,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +976,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{7}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetKey() []byte {
@@ -673,7 +1014,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +1026,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +1039,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{8}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetValue() []byte {
@@ -743,6 +1084,10 @@ type ScanRequest struct {
 	// 0 means no limit.
 	Limit    uint64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	KeysOnly bool   `protobuf:"varint,4,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Return the keys in descending order. after_key then skips itself and the higher keys.
+	Reverse bool `protobuf:"varint,5,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// Return one message with the number of records in place of them.
+	Count bool `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
 	// As in GetRequest.
 	At            string `protobuf:"bytes,10,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -751,7 +1096,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +1108,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[9]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +1121,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{9}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScanRequest) GetPrefix() []byte {
@@ -807,6 +1152,20 @@ func (x *ScanRequest) GetKeysOnly() bool {
 	return false
 }
 
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCount() bool {
+	if x != nil {
+		return x.Count
+	}
+	return false
+}
+
 func (x *ScanRequest) GetAt() string {
 	if x != nil {
 		return x.At
@@ -825,7 +1184,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1196,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1209,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HistoryRequest) GetKey() []byte {
@@ -885,7 +1244,7 @@ type KeyVersion struct {
 
 func (x *KeyVersion) Reset() {
 	*x = KeyVersion{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1256,7 @@ func (x *KeyVersion) String() string {
 func (*KeyVersion) ProtoMessage() {}
 
 func (x *KeyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1269,7 @@ func (x *KeyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVersion.ProtoReflect.Descriptor instead.
 func (*KeyVersion) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KeyVersion) GetKind() Change_Kind {
@@ -972,7 +1331,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1343,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1356,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Record) GetKey() []byte {
@@ -1015,15 +1374,17 @@ func (x *Record) GetValue() []byte {
 }
 
 type ScanResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Set with ScanRequest.count.
+	Count         *uint64 `protobuf:"varint,2,opt,name=count,proto3,oneof" json:"count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1396,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1409,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScanResponse) GetRecords() []*Record {
@@ -1056,6 +1417,13 @@ func (x *ScanResponse) GetRecords() []*Record {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetCount() uint64 {
+	if x != nil && x.Count != nil {
+		return *x.Count
+	}
+	return 0
 }
 
 // KeyRange is the keys after after_key, up to and including end_key. An empty key means no bound.
@@ -1069,7 +1437,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1449,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1462,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KeyRange) GetAfterKey() []byte {
@@ -1128,7 +1496,7 @@ type ReadRangesRequest struct {
 
 func (x *ReadRangesRequest) Reset() {
 	*x = ReadRangesRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1508,7 @@ func (x *ReadRangesRequest) String() string {
 func (*ReadRangesRequest) ProtoMessage() {}
 
 func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1521,7 @@ func (x *ReadRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadRangesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadRangesRequest) GetShard() uint32 {
@@ -1202,7 +1570,7 @@ type RangeHash struct {
 
 func (x *RangeHash) Reset() {
 	*x = RangeHash{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1582,7 @@ func (x *RangeHash) String() string {
 func (*RangeHash) ProtoMessage() {}
 
 func (x *RangeHash) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1595,7 @@ func (x *RangeHash) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHash.ProtoReflect.Descriptor instead.
 func (*RangeHash) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeHash) GetRange() *KeyRange {
@@ -1258,7 +1626,7 @@ type ReadRangesResponse struct {
 
 func (x *ReadRangesResponse) Reset() {
 	*x = ReadRangesResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1638,7 @@ func (x *ReadRangesResponse) String() string {
 func (*ReadRangesResponse) ProtoMessage() {}
 
 func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1651,7 @@ func (x *ReadRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadRangesResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReadRangesResponse) GetRecords() []*Record {
@@ -1329,7 +1697,7 @@ type ShardRoot struct {
 
 func (x *ShardRoot) Reset() {
 	*x = ShardRoot{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1709,7 @@ func (x *ShardRoot) String() string {
 func (*ShardRoot) ProtoMessage() {}
 
 func (x *ShardRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1722,7 @@ func (x *ShardRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRoot.ProtoReflect.Descriptor instead.
 func (*ShardRoot) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShardRoot) GetShard() uint32 {
@@ -1411,7 +1779,7 @@ type ListShardsRequest struct {
 
 func (x *ListShardsRequest) Reset() {
 	*x = ListShardsRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1791,7 @@ func (x *ListShardsRequest) String() string {
 func (*ListShardsRequest) ProtoMessage() {}
 
 func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1804,7 @@ func (x *ListShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardsRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListShardsRequest) GetShards() []uint32 {
@@ -1464,7 +1832,7 @@ type ListShardsResponse struct {
 
 func (x *ListShardsResponse) Reset() {
 	*x = ListShardsResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1844,7 @@ func (x *ListShardsResponse) String() string {
 func (*ListShardsResponse) ProtoMessage() {}
 
 func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1857,7 @@ func (x *ListShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardsResponse.ProtoReflect.Descriptor instead.
 func (*ListShardsResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListShardsResponse) GetShards() []*ShardRoot {
@@ -1515,7 +1883,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1895,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1908,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateRequest) GetKey() []byte {
@@ -1559,7 +1927,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1939,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1952,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LocateResponse) GetShard() uint32 {
@@ -1606,7 +1974,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1986,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1999,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchRequest) GetShards() []uint32 {
@@ -1665,7 +2033,7 @@ type Doorbell struct {
 
 func (x *Doorbell) Reset() {
 	*x = Doorbell{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1677,7 +2045,7 @@ func (x *Doorbell) String() string {
 func (*Doorbell) ProtoMessage() {}
 
 func (x *Doorbell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1690,7 +2058,7 @@ func (x *Doorbell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doorbell.ProtoReflect.Descriptor instead.
 func (*Doorbell) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Doorbell) GetShard() uint32 {
@@ -1758,7 +2126,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +2138,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +2151,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Heartbeat) GetStaleShards() []uint32 {
@@ -1817,7 +2185,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2197,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2210,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchResponse) GetDoorbells() []*Doorbell {
@@ -1874,7 +2242,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2254,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2267,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Change) GetKind() Change_Kind {
@@ -1964,7 +2332,7 @@ type ChangeColumns struct {
 
 func (x *ChangeColumns) Reset() {
 	*x = ChangeColumns{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2344,7 @@ func (x *ChangeColumns) String() string {
 func (*ChangeColumns) ProtoMessage() {}
 
 func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2357,7 @@ func (x *ChangeColumns) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeColumns.ProtoReflect.Descriptor instead.
 func (*ChangeColumns) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ChangeColumns) GetKinds() []Change_Kind {
@@ -2077,7 +2445,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2457,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2470,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DiffRequest) GetShard() uint32 {
@@ -2176,7 +2544,7 @@ type DiffResponse struct {
 
 func (x *DiffResponse) Reset() {
 	*x = DiffResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2556,7 @@ func (x *DiffResponse) String() string {
 func (*DiffResponse) ProtoMessage() {}
 
 func (x *DiffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2569,7 @@ func (x *DiffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffResponse.ProtoReflect.Descriptor instead.
 func (*DiffResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DiffResponse) GetChanges() []*Change {
@@ -2265,11 +2633,17 @@ type FollowRequest struct {
 	Member string `protobuf:"bytes,12,opt,name=member,proto3" json:"member,omitempty"`
 	// The member has shards only while it calls Groups.ConfirmCursors with its ID, which it should do every 500 ms.
 	KeepAlive bool `protobuf:"varint,13,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	// A random ID that a group member draws at each start, and passes in all its streams and with ConfirmCursorsRequest.is_leaving.
+	// A delayed departure then ends no later run.
+	RunId string `protobuf:"bytes,46,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
 	// The cluster stores the cursors, although member is set.
 	StoreCursors bool `protobuf:"varint,30,opt,name=store_cursors,json=storeCursors,proto3" json:"store_cursors,omitempty"`
 	// The cluster stores the cursors, and the consumer writes a key only if ChangeBatch.version is not below the key's stored version.
 	// Its shards then pass on although it has unconfirmed batches. Without this they wait until it confirms them or reopens its stream.
 	FencedSink bool `protobuf:"varint,31,opt,name=fenced_sink,json=fencedSink,proto3" json:"fenced_sink,omitempty"`
+	// Delivers only what the standby site has stored, so the loss of the primary site causes no resnapshot. The stream stalls while
+	// that site is unreachable. All members of a group must agree on it.
+	StandbyOnly bool `protobuf:"varint,45,opt,name=standby_only,json=standbyOnly,proto3" json:"standby_only,omitempty"`
 	// As in DiffRequest.
 	FormerPrefixes [][]byte `protobuf:"bytes,40,rep,name=former_prefixes,json=formerPrefixes,proto3" json:"former_prefixes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2278,7 +2652,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2664,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2677,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FollowRequest) GetShards() []uint32 {
@@ -2397,6 +2771,13 @@ func (x *FollowRequest) GetKeepAlive() bool {
 	return false
 }
 
+func (x *FollowRequest) GetRunId() string {
+	if x != nil {
+		return x.RunId
+	}
+	return ""
+}
+
 func (x *FollowRequest) GetStoreCursors() bool {
 	if x != nil {
 		return x.StoreCursors
@@ -2407,6 +2788,13 @@ func (x *FollowRequest) GetStoreCursors() bool {
 func (x *FollowRequest) GetFencedSink() bool {
 	if x != nil {
 		return x.FencedSink
+	}
+	return false
+}
+
+func (x *FollowRequest) GetStandbyOnly() bool {
+	if x != nil {
+		return x.StandbyOnly
 	}
 	return false
 }
@@ -2442,7 +2830,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2842,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2855,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeBatch) GetShard() uint32 {
@@ -2559,7 +2947,7 @@ type FollowResponse struct {
 
 func (x *FollowResponse) Reset() {
 	*x = FollowResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2959,7 @@ func (x *FollowResponse) String() string {
 func (*FollowResponse) ProtoMessage() {}
 
 func (x *FollowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2972,7 @@ func (x *FollowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowResponse.ProtoReflect.Descriptor instead.
 func (*FollowResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FollowResponse) GetBatches() []*ChangeBatch {
@@ -2613,14 +3001,16 @@ type PollRequest struct {
 	// With stored cursors, its cursors are those of the last response's batches, which it confirms.
 	Follow *FollowRequest `protobuf:"bytes,1,opt,name=follow,proto3" json:"follow,omitempty"`
 	// The longest wait for a change, up to 5 minutes. The default is 30 s.
-	WaitMs        *uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	WaitMs *uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3,oneof" json:"wait_ms,omitempty"`
+	// That of the last response, in place of the cursors. If the node answers not_found, poll again with the cursors.
+	Continuation  string `protobuf:"bytes,3,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +3022,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +3035,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PollRequest) GetFollow() *FollowRequest {
@@ -2662,22 +3052,31 @@ func (x *PollRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *PollRequest) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
 type PollResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Batches []*ChangeBatch         `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Unset if the node has no recent one.
 	Heartbeat *Heartbeat `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
-	// Set if a group member's shards have changed. It holds once the batches are applied.
+	// A group member's shards, once it has joined. It holds once the batches are applied. A poll without a member gets only this, with a new ID.
 	Assignment *Assignment `protobuf:"bytes,3,opt,name=assignment,proto3" json:"assignment,omitempty"`
 	// Every shard has caught up, although it may have had no batch because nothing has changed since its cursor.
-	CaughtUp      bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,4,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// Stands for the cursors after these batches, on this node and for one poll. It is empty if the cluster stores the cursors.
+	Continuation  string `protobuf:"bytes,5,opt,name=continuation,proto3" json:"continuation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +3088,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +3101,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PollResponse) GetBatches() []*ChangeBatch {
@@ -2733,6 +3132,13 @@ func (x *PollResponse) GetCaughtUp() bool {
 	return false
 }
 
+func (x *PollResponse) GetContinuation() string {
+	if x != nil {
+		return x.Continuation
+	}
+	return ""
+}
+
 type Assignment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
@@ -2744,7 +3150,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +3162,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_store_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +3175,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{36}
+	return file_api_rootdiff_v1_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Assignment) GetShards() []uint32 {
@@ -2832,7 +3238,31 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x18\n" +
-	"\achanged\x18\x04 \x01(\bR\achanged\"M\n" +
+	"\achanged\x18\x04 \x01(\bR\achanged\"E\n" +
+	"\x10WriteManyRequest\x121\n" +
+	"\x06writes\x18\x01 \x03(\v2\x19.rootdiff.v1.BatchRequestR\x06writes\"\xa1\x01\n" +
+	"\vWriteResult\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x18\n" +
+	"\achanged\x18\x04 \x01(\bR\achanged\x12\x12\n" +
+	"\x04code\x18\x05 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\"G\n" +
+	"\x11WriteManyResponse\x122\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.rootdiff.v1.WriteResultR\aresults\"G\n" +
+	"\x0eGetManyRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12!\n" +
+	"\fvalue_hashes\x18\x02 \x01(\bR\vvalueHashes\"m\n" +
+	"\x0eOptionalRecord\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\bR\x05found\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"value_hash\x18\x04 \x01(\fR\tvalueHash\"H\n" +
+	"\x0fGetManyResponse\x125\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.rootdiff.v1.OptionalRecordR\arecords\"M\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
@@ -2845,12 +3275,14 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"value_hash\x18\x02 \x01(\fR\tvalueHash\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\bR\x05found\x12\x14\n" +
 	"\x05proof\x18\x04 \x01(\fR\x05proof\x12*\n" +
-	"\x04root\x18\x05 \x01(\v2\x16.rootdiff.v1.ShardRootR\x04root\"\x85\x01\n" +
+	"\x04root\x18\x05 \x01(\v2\x16.rootdiff.v1.ShardRootR\x04root\"\xb5\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\tafter_key\x18\x02 \x01(\fR\bafterKey\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x04R\x05limit\x12\x1b\n" +
-	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x0e\n" +
+	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x18\n" +
+	"\areverse\x18\x05 \x01(\bR\areverse\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\bR\x05count\x12\x0e\n" +
 	"\x02at\x18\n" +
 	" \x01(\tR\x02at\"8\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
@@ -2869,9 +3301,11 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\aexpired\x18\a \x01(\bR\aexpired\"0\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"b\n" +
 	"\fScanResponse\x12-\n" +
-	"\arecords\x18\x01 \x03(\v2\x13.rootdiff.v1.RecordR\arecords\"@\n" +
+	"\arecords\x18\x01 \x03(\v2\x13.rootdiff.v1.RecordR\arecords\x12\x19\n" +
+	"\x05count\x18\x02 \x01(\x04H\x00R\x05count\x88\x01\x01B\b\n" +
+	"\x06_count\"@\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tafter_key\x18\x01 \x01(\fR\bafterKey\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\fR\x06endKey\"\xa3\x01\n" +
@@ -2971,7 +3405,7 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x12\n" +
 	"\x04root\x18\x04 \x01(\fR\x04root\x12A\n" +
-	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\x98\x04\n" +
+	"\x0echange_columns\x18\x05 \x01(\v2\x1a.rootdiff.v1.ChangeColumnsR\rchangeColumns\"\xd2\x04\n" +
 	"\rFollowRequest\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12'\n" +
 	"\x0fpartition_index\x18\x02 \x01(\rR\x0epartitionIndex\x12'\n" +
@@ -2989,10 +3423,12 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x05group\x18\v \x01(\tR\x05group\x12\x16\n" +
 	"\x06member\x18\f \x01(\tR\x06member\x12\x1d\n" +
 	"\n" +
-	"keep_alive\x18\r \x01(\bR\tkeepAlive\x12#\n" +
+	"keep_alive\x18\r \x01(\bR\tkeepAlive\x12\x15\n" +
+	"\x06run_id\x18. \x01(\tR\x05runId\x12#\n" +
 	"\rstore_cursors\x18\x1e \x01(\bR\fstoreCursors\x12\x1f\n" +
 	"\vfenced_sink\x18\x1f \x01(\bR\n" +
-	"fencedSink\x12'\n" +
+	"fencedSink\x12!\n" +
+	"\fstandby_only\x18- \x01(\bR\vstandbyOnly\x12'\n" +
 	"\x0fformer_prefixes\x18( \x03(\fR\x0eformerPrefixes\"\x81\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
@@ -3010,28 +3446,32 @@ const file_api_rootdiff_v1_store_proto_rawDesc = "" +
 	"\x0eFollowResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x129\n" +
-	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"k\n" +
+	"\vassignments\x18\x03 \x03(\v2\x17.rootdiff.v1.AssignmentR\vassignments\"\x8f\x01\n" +
 	"\vPollRequest\x122\n" +
 	"\x06follow\x18\x01 \x01(\v2\x1a.rootdiff.v1.FollowRequestR\x06follow\x12\x1c\n" +
-	"\await_ms\x18\x02 \x01(\rH\x00R\x06waitMs\x88\x01\x01B\n" +
+	"\await_ms\x18\x02 \x01(\rH\x00R\x06waitMs\x88\x01\x01\x12\"\n" +
+	"\fcontinuation\x18\x03 \x01(\tR\fcontinuationB\n" +
 	"\n" +
-	"\b_wait_ms\"\xce\x01\n" +
+	"\b_wait_ms\"\xf2\x01\n" +
 	"\fPollResponse\x122\n" +
 	"\abatches\x18\x01 \x03(\v2\x18.rootdiff.v1.ChangeBatchR\abatches\x124\n" +
 	"\theartbeat\x18\x02 \x01(\v2\x16.rootdiff.v1.HeartbeatR\theartbeat\x127\n" +
 	"\n" +
 	"assignment\x18\x03 \x01(\v2\x17.rootdiff.v1.AssignmentR\n" +
 	"assignment\x12\x1b\n" +
-	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\"<\n" +
+	"\tcaught_up\x18\x04 \x01(\bR\bcaughtUp\x12\"\n" +
+	"\fcontinuation\x18\x05 \x01(\tR\fcontinuation\"<\n" +
 	"\n" +
 	"Assignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x16\n" +
-	"\x06member\x18\x02 \x01(\tR\x06member2\xe7\x06\n" +
+	"\x06member\x18\x02 \x01(\tR\x06member2\xf9\a\n" +
 	"\x05Store\x12:\n" +
 	"\x03Put\x12\x17.rootdiff.v1.PutRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.rootdiff.v1.DeleteRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12>\n" +
-	"\x05Batch\x12\x19.rootdiff.v1.BatchRequest\x1a\x1a.rootdiff.v1.WriteResponse\x128\n" +
-	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12A\n" +
+	"\x05Batch\x12\x19.rootdiff.v1.BatchRequest\x1a\x1a.rootdiff.v1.WriteResponse\x12J\n" +
+	"\tWriteMany\x12\x1d.rootdiff.v1.WriteManyRequest\x1a\x1e.rootdiff.v1.WriteManyResponse\x128\n" +
+	"\x03Get\x12\x17.rootdiff.v1.GetRequest\x1a\x18.rootdiff.v1.GetResponse\x12D\n" +
+	"\aGetMany\x12\x1b.rootdiff.v1.GetManyRequest\x1a\x1c.rootdiff.v1.GetManyResponse\x12A\n" +
 	"\aHistory\x12\x1b.rootdiff.v1.HistoryRequest\x1a\x17.rootdiff.v1.KeyVersion0\x01\x12O\n" +
 	"\n" +
 	"ReadRanges\x12\x1e.rootdiff.v1.ReadRangesRequest\x1a\x1f.rootdiff.v1.ReadRangesResponse0\x01\x12=\n" +
@@ -3057,7 +3497,7 @@ func file_api_rootdiff_v1_store_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_rootdiff_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(Operation_Kind)(0),        // 0: rootdiff.v1.Operation.Kind
 	(Change_Kind)(0),           // 1: rootdiff.v1.Change.Kind
@@ -3068,36 +3508,42 @@ var file_api_rootdiff_v1_store_proto_goTypes = []any{
 	(*Operation)(nil),          // 6: rootdiff.v1.Operation
 	(*BatchRequest)(nil),       // 7: rootdiff.v1.BatchRequest
 	(*WriteResponse)(nil),      // 8: rootdiff.v1.WriteResponse
-	(*GetRequest)(nil),         // 9: rootdiff.v1.GetRequest
-	(*GetResponse)(nil),        // 10: rootdiff.v1.GetResponse
-	(*ScanRequest)(nil),        // 11: rootdiff.v1.ScanRequest
-	(*HistoryRequest)(nil),     // 12: rootdiff.v1.HistoryRequest
-	(*KeyVersion)(nil),         // 13: rootdiff.v1.KeyVersion
-	(*Record)(nil),             // 14: rootdiff.v1.Record
-	(*ScanResponse)(nil),       // 15: rootdiff.v1.ScanResponse
-	(*KeyRange)(nil),           // 16: rootdiff.v1.KeyRange
-	(*ReadRangesRequest)(nil),  // 17: rootdiff.v1.ReadRangesRequest
-	(*RangeHash)(nil),          // 18: rootdiff.v1.RangeHash
-	(*ReadRangesResponse)(nil), // 19: rootdiff.v1.ReadRangesResponse
-	(*ShardRoot)(nil),          // 20: rootdiff.v1.ShardRoot
-	(*ListShardsRequest)(nil),  // 21: rootdiff.v1.ListShardsRequest
-	(*ListShardsResponse)(nil), // 22: rootdiff.v1.ListShardsResponse
-	(*LocateRequest)(nil),      // 23: rootdiff.v1.LocateRequest
-	(*LocateResponse)(nil),     // 24: rootdiff.v1.LocateResponse
-	(*WatchRequest)(nil),       // 25: rootdiff.v1.WatchRequest
-	(*Doorbell)(nil),           // 26: rootdiff.v1.Doorbell
-	(*Heartbeat)(nil),          // 27: rootdiff.v1.Heartbeat
-	(*WatchResponse)(nil),      // 28: rootdiff.v1.WatchResponse
-	(*Change)(nil),             // 29: rootdiff.v1.Change
-	(*ChangeColumns)(nil),      // 30: rootdiff.v1.ChangeColumns
-	(*DiffRequest)(nil),        // 31: rootdiff.v1.DiffRequest
-	(*DiffResponse)(nil),       // 32: rootdiff.v1.DiffResponse
-	(*FollowRequest)(nil),      // 33: rootdiff.v1.FollowRequest
-	(*ChangeBatch)(nil),        // 34: rootdiff.v1.ChangeBatch
-	(*FollowResponse)(nil),     // 35: rootdiff.v1.FollowResponse
-	(*PollRequest)(nil),        // 36: rootdiff.v1.PollRequest
-	(*PollResponse)(nil),       // 37: rootdiff.v1.PollResponse
-	(*Assignment)(nil),         // 38: rootdiff.v1.Assignment
+	(*WriteManyRequest)(nil),   // 9: rootdiff.v1.WriteManyRequest
+	(*WriteResult)(nil),        // 10: rootdiff.v1.WriteResult
+	(*WriteManyResponse)(nil),  // 11: rootdiff.v1.WriteManyResponse
+	(*GetManyRequest)(nil),     // 12: rootdiff.v1.GetManyRequest
+	(*OptionalRecord)(nil),     // 13: rootdiff.v1.OptionalRecord
+	(*GetManyResponse)(nil),    // 14: rootdiff.v1.GetManyResponse
+	(*GetRequest)(nil),         // 15: rootdiff.v1.GetRequest
+	(*GetResponse)(nil),        // 16: rootdiff.v1.GetResponse
+	(*ScanRequest)(nil),        // 17: rootdiff.v1.ScanRequest
+	(*HistoryRequest)(nil),     // 18: rootdiff.v1.HistoryRequest
+	(*KeyVersion)(nil),         // 19: rootdiff.v1.KeyVersion
+	(*Record)(nil),             // 20: rootdiff.v1.Record
+	(*ScanResponse)(nil),       // 21: rootdiff.v1.ScanResponse
+	(*KeyRange)(nil),           // 22: rootdiff.v1.KeyRange
+	(*ReadRangesRequest)(nil),  // 23: rootdiff.v1.ReadRangesRequest
+	(*RangeHash)(nil),          // 24: rootdiff.v1.RangeHash
+	(*ReadRangesResponse)(nil), // 25: rootdiff.v1.ReadRangesResponse
+	(*ShardRoot)(nil),          // 26: rootdiff.v1.ShardRoot
+	(*ListShardsRequest)(nil),  // 27: rootdiff.v1.ListShardsRequest
+	(*ListShardsResponse)(nil), // 28: rootdiff.v1.ListShardsResponse
+	(*LocateRequest)(nil),      // 29: rootdiff.v1.LocateRequest
+	(*LocateResponse)(nil),     // 30: rootdiff.v1.LocateResponse
+	(*WatchRequest)(nil),       // 31: rootdiff.v1.WatchRequest
+	(*Doorbell)(nil),           // 32: rootdiff.v1.Doorbell
+	(*Heartbeat)(nil),          // 33: rootdiff.v1.Heartbeat
+	(*WatchResponse)(nil),      // 34: rootdiff.v1.WatchResponse
+	(*Change)(nil),             // 35: rootdiff.v1.Change
+	(*ChangeColumns)(nil),      // 36: rootdiff.v1.ChangeColumns
+	(*DiffRequest)(nil),        // 37: rootdiff.v1.DiffRequest
+	(*DiffResponse)(nil),       // 38: rootdiff.v1.DiffResponse
+	(*FollowRequest)(nil),      // 39: rootdiff.v1.FollowRequest
+	(*ChangeBatch)(nil),        // 40: rootdiff.v1.ChangeBatch
+	(*FollowResponse)(nil),     // 41: rootdiff.v1.FollowResponse
+	(*PollRequest)(nil),        // 42: rootdiff.v1.PollRequest
+	(*PollResponse)(nil),       // 43: rootdiff.v1.PollResponse
+	(*Assignment)(nil),         // 44: rootdiff.v1.Assignment
 }
 var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.PutRequest.condition:type_name -> rootdiff.v1.Condition
@@ -3108,61 +3554,68 @@ var file_api_rootdiff_v1_store_proto_depIdxs = []int32{
 	2,  // 5: rootdiff.v1.Operation.condition:type_name -> rootdiff.v1.Condition
 	6,  // 6: rootdiff.v1.BatchRequest.operations:type_name -> rootdiff.v1.Operation
 	3,  // 7: rootdiff.v1.BatchRequest.options:type_name -> rootdiff.v1.WriteOptions
-	20, // 8: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
-	1,  // 9: rootdiff.v1.KeyVersion.kind:type_name -> rootdiff.v1.Change.Kind
-	14, // 10: rootdiff.v1.ScanResponse.records:type_name -> rootdiff.v1.Record
-	16, // 11: rootdiff.v1.ReadRangesRequest.ranges:type_name -> rootdiff.v1.KeyRange
-	16, // 12: rootdiff.v1.RangeHash.range:type_name -> rootdiff.v1.KeyRange
-	14, // 13: rootdiff.v1.ReadRangesResponse.records:type_name -> rootdiff.v1.Record
-	18, // 14: rootdiff.v1.ReadRangesResponse.hashes:type_name -> rootdiff.v1.RangeHash
-	20, // 15: rootdiff.v1.ReadRangesResponse.root:type_name -> rootdiff.v1.ShardRoot
-	20, // 16: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
-	26, // 17: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
-	27, // 18: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	1,  // 19: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
-	1,  // 20: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
-	29, // 21: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
-	30, // 22: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	29, // 23: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
-	30, // 24: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
-	34, // 25: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
-	27, // 26: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	38, // 27: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
-	33, // 28: rootdiff.v1.PollRequest.follow:type_name -> rootdiff.v1.FollowRequest
-	34, // 29: rootdiff.v1.PollResponse.batches:type_name -> rootdiff.v1.ChangeBatch
-	27, // 30: rootdiff.v1.PollResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
-	38, // 31: rootdiff.v1.PollResponse.assignment:type_name -> rootdiff.v1.Assignment
-	4,  // 32: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
-	5,  // 33: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
-	7,  // 34: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
-	9,  // 35: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
-	12, // 36: rootdiff.v1.Store.History:input_type -> rootdiff.v1.HistoryRequest
-	17, // 37: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
-	11, // 38: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
-	21, // 39: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
-	23, // 40: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
-	25, // 41: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
-	31, // 42: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
-	33, // 43: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
-	36, // 44: rootdiff.v1.Store.Poll:input_type -> rootdiff.v1.PollRequest
-	8,  // 45: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
-	8,  // 46: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
-	8,  // 47: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
-	10, // 48: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
-	13, // 49: rootdiff.v1.Store.History:output_type -> rootdiff.v1.KeyVersion
-	19, // 50: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
-	15, // 51: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
-	22, // 52: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
-	24, // 53: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
-	28, // 54: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
-	32, // 55: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
-	35, // 56: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
-	37, // 57: rootdiff.v1.Store.Poll:output_type -> rootdiff.v1.PollResponse
-	45, // [45:58] is the sub-list for method output_type
-	32, // [32:45] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 8: rootdiff.v1.WriteManyRequest.writes:type_name -> rootdiff.v1.BatchRequest
+	10, // 9: rootdiff.v1.WriteManyResponse.results:type_name -> rootdiff.v1.WriteResult
+	13, // 10: rootdiff.v1.GetManyResponse.records:type_name -> rootdiff.v1.OptionalRecord
+	26, // 11: rootdiff.v1.GetResponse.root:type_name -> rootdiff.v1.ShardRoot
+	1,  // 12: rootdiff.v1.KeyVersion.kind:type_name -> rootdiff.v1.Change.Kind
+	20, // 13: rootdiff.v1.ScanResponse.records:type_name -> rootdiff.v1.Record
+	22, // 14: rootdiff.v1.ReadRangesRequest.ranges:type_name -> rootdiff.v1.KeyRange
+	22, // 15: rootdiff.v1.RangeHash.range:type_name -> rootdiff.v1.KeyRange
+	20, // 16: rootdiff.v1.ReadRangesResponse.records:type_name -> rootdiff.v1.Record
+	24, // 17: rootdiff.v1.ReadRangesResponse.hashes:type_name -> rootdiff.v1.RangeHash
+	26, // 18: rootdiff.v1.ReadRangesResponse.root:type_name -> rootdiff.v1.ShardRoot
+	26, // 19: rootdiff.v1.ListShardsResponse.shards:type_name -> rootdiff.v1.ShardRoot
+	32, // 20: rootdiff.v1.WatchResponse.doorbells:type_name -> rootdiff.v1.Doorbell
+	33, // 21: rootdiff.v1.WatchResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	1,  // 22: rootdiff.v1.Change.kind:type_name -> rootdiff.v1.Change.Kind
+	1,  // 23: rootdiff.v1.ChangeColumns.kinds:type_name -> rootdiff.v1.Change.Kind
+	35, // 24: rootdiff.v1.DiffResponse.changes:type_name -> rootdiff.v1.Change
+	36, // 25: rootdiff.v1.DiffResponse.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	35, // 26: rootdiff.v1.ChangeBatch.changes:type_name -> rootdiff.v1.Change
+	36, // 27: rootdiff.v1.ChangeBatch.change_columns:type_name -> rootdiff.v1.ChangeColumns
+	40, // 28: rootdiff.v1.FollowResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	33, // 29: rootdiff.v1.FollowResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	44, // 30: rootdiff.v1.FollowResponse.assignments:type_name -> rootdiff.v1.Assignment
+	39, // 31: rootdiff.v1.PollRequest.follow:type_name -> rootdiff.v1.FollowRequest
+	40, // 32: rootdiff.v1.PollResponse.batches:type_name -> rootdiff.v1.ChangeBatch
+	33, // 33: rootdiff.v1.PollResponse.heartbeat:type_name -> rootdiff.v1.Heartbeat
+	44, // 34: rootdiff.v1.PollResponse.assignment:type_name -> rootdiff.v1.Assignment
+	4,  // 35: rootdiff.v1.Store.Put:input_type -> rootdiff.v1.PutRequest
+	5,  // 36: rootdiff.v1.Store.Delete:input_type -> rootdiff.v1.DeleteRequest
+	7,  // 37: rootdiff.v1.Store.Batch:input_type -> rootdiff.v1.BatchRequest
+	9,  // 38: rootdiff.v1.Store.WriteMany:input_type -> rootdiff.v1.WriteManyRequest
+	15, // 39: rootdiff.v1.Store.Get:input_type -> rootdiff.v1.GetRequest
+	12, // 40: rootdiff.v1.Store.GetMany:input_type -> rootdiff.v1.GetManyRequest
+	18, // 41: rootdiff.v1.Store.History:input_type -> rootdiff.v1.HistoryRequest
+	23, // 42: rootdiff.v1.Store.ReadRanges:input_type -> rootdiff.v1.ReadRangesRequest
+	17, // 43: rootdiff.v1.Store.Scan:input_type -> rootdiff.v1.ScanRequest
+	27, // 44: rootdiff.v1.Store.ListShards:input_type -> rootdiff.v1.ListShardsRequest
+	29, // 45: rootdiff.v1.Store.Locate:input_type -> rootdiff.v1.LocateRequest
+	31, // 46: rootdiff.v1.Store.Watch:input_type -> rootdiff.v1.WatchRequest
+	37, // 47: rootdiff.v1.Store.Diff:input_type -> rootdiff.v1.DiffRequest
+	39, // 48: rootdiff.v1.Store.Follow:input_type -> rootdiff.v1.FollowRequest
+	42, // 49: rootdiff.v1.Store.Poll:input_type -> rootdiff.v1.PollRequest
+	8,  // 50: rootdiff.v1.Store.Put:output_type -> rootdiff.v1.WriteResponse
+	8,  // 51: rootdiff.v1.Store.Delete:output_type -> rootdiff.v1.WriteResponse
+	8,  // 52: rootdiff.v1.Store.Batch:output_type -> rootdiff.v1.WriteResponse
+	11, // 53: rootdiff.v1.Store.WriteMany:output_type -> rootdiff.v1.WriteManyResponse
+	16, // 54: rootdiff.v1.Store.Get:output_type -> rootdiff.v1.GetResponse
+	14, // 55: rootdiff.v1.Store.GetMany:output_type -> rootdiff.v1.GetManyResponse
+	19, // 56: rootdiff.v1.Store.History:output_type -> rootdiff.v1.KeyVersion
+	25, // 57: rootdiff.v1.Store.ReadRanges:output_type -> rootdiff.v1.ReadRangesResponse
+	21, // 58: rootdiff.v1.Store.Scan:output_type -> rootdiff.v1.ScanResponse
+	28, // 59: rootdiff.v1.Store.ListShards:output_type -> rootdiff.v1.ListShardsResponse
+	30, // 60: rootdiff.v1.Store.Locate:output_type -> rootdiff.v1.LocateResponse
+	34, // 61: rootdiff.v1.Store.Watch:output_type -> rootdiff.v1.WatchResponse
+	38, // 62: rootdiff.v1.Store.Diff:output_type -> rootdiff.v1.DiffResponse
+	41, // 63: rootdiff.v1.Store.Follow:output_type -> rootdiff.v1.FollowResponse
+	43, // 64: rootdiff.v1.Store.Poll:output_type -> rootdiff.v1.PollResponse
+	50, // [50:65] is the sub-list for method output_type
+	35, // [35:50] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_store_proto_init() }
@@ -3175,14 +3628,15 @@ func file_api_rootdiff_v1_store_proto_init() {
 		(*Condition_Present)(nil),
 		(*Condition_ValueHash)(nil),
 	}
-	file_api_rootdiff_v1_store_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_rootdiff_v1_store_proto_msgTypes[19].OneofWrappers = []any{}
+	file_api_rootdiff_v1_store_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_store_proto_rawDesc), len(file_api_rootdiff_v1_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

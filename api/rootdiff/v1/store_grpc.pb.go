@@ -22,7 +22,9 @@ const (
 	Store_Put_FullMethodName        = "/rootdiff.v1.Store/Put"
 	Store_Delete_FullMethodName     = "/rootdiff.v1.Store/Delete"
 	Store_Batch_FullMethodName      = "/rootdiff.v1.Store/Batch"
+	Store_WriteMany_FullMethodName  = "/rootdiff.v1.Store/WriteMany"
 	Store_Get_FullMethodName        = "/rootdiff.v1.Store/Get"
+	Store_GetMany_FullMethodName    = "/rootdiff.v1.Store/GetMany"
 	Store_History_FullMethodName    = "/rootdiff.v1.Store/History"
 	Store_ReadRanges_FullMethodName = "/rootdiff.v1.Store/ReadRanges"
 	Store_Scan_FullMethodName       = "/rootdiff.v1.Store/Scan"
@@ -45,8 +47,12 @@ type StoreClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Batch applies operations on one shard atomically.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// WriteMany applies up to 10,000 writes on any shards. It is not atomic. The writes to one shard apply in order.
+	WriteMany(ctx context.Context, in *WriteManyRequest, opts ...grpc.CallOption) (*WriteManyResponse, error)
 	// Get is linearizable.
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
+	// GetMany reads up to 10,000 keys with up to 32 MiB of values. Each read is linearizable.
+	GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error)
 	// History streams the retained versions of a key, oldest first.
 	History(ctx context.Context, in *HistoryRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[KeyVersion], error)
 	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
@@ -105,10 +111,30 @@ func (c *storeClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *storeClient) WriteMany(ctx context.Context, in *WriteManyRequest, opts ...grpc.CallOption) (*WriteManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteManyResponse)
+	err := c.cc.Invoke(ctx, Store_WriteMany_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetResponse)
 	err := c.cc.Invoke(ctx, Store_Get_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) GetMany(ctx context.Context, in *GetManyRequest, opts ...grpc.CallOption) (*GetManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetManyResponse)
+	err := c.cc.Invoke(ctx, Store_GetMany_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -270,8 +296,12 @@ type StoreServer interface {
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Batch applies operations on one shard atomically.
 	Batch(context.Context, *BatchRequest) (*WriteResponse, error)
+	// WriteMany applies up to 10,000 writes on any shards. It is not atomic. The writes to one shard apply in order.
+	WriteMany(context.Context, *WriteManyRequest) (*WriteManyResponse, error)
 	// Get is linearizable.
 	Get(context.Context, *GetRequest) (*GetResponse, error)
+	// GetMany reads up to 10,000 keys with up to 32 MiB of values. Each read is linearizable.
+	GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error)
 	// History streams the retained versions of a key, oldest first.
 	History(*HistoryRequest, grpc.ServerStreamingServer[KeyVersion]) error
 	// ReadRanges streams the records, or the hashes, of key ranges at one root. docs/reconciliation.md shows
@@ -309,8 +339,14 @@ func (UnimplementedStoreServer) Delete(context.Context, *DeleteRequest) (*WriteR
 func (UnimplementedStoreServer) Batch(context.Context, *BatchRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
 }
+func (UnimplementedStoreServer) WriteMany(context.Context, *WriteManyRequest) (*WriteManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteMany not implemented")
+}
 func (UnimplementedStoreServer) Get(context.Context, *GetRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
+}
+func (UnimplementedStoreServer) GetMany(context.Context, *GetManyRequest) (*GetManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetMany not implemented")
 }
 func (UnimplementedStoreServer) History(*HistoryRequest, grpc.ServerStreamingServer[KeyVersion]) error {
 	return status.Error(codes.Unimplemented, "method History not implemented")
@@ -414,6 +450,24 @@ func _Store_Batch_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_WriteMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).WriteMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_WriteMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).WriteMany(ctx, req.(*WriteManyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRequest)
 	if err := dec(in); err != nil {
@@ -428,6 +482,24 @@ func _Store_Get_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Get(ctx, req.(*GetRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_GetMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).GetMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_GetMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).GetMany(ctx, req.(*GetManyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -572,8 +644,16 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Batch_Handler,
 		},
 		{
+			MethodName: "WriteMany",
+			Handler:    _Store_WriteMany_Handler,
+		},
+		{
 			MethodName: "Get",
 			Handler:    _Store_Get_Handler,
+		},
+		{
+			MethodName: "GetMany",
+			Handler:    _Store_GetMany_Handler,
 		},
 		{
 			MethodName: "ListShards",

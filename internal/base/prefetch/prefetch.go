@@ -24,13 +24,6 @@ func ReadSlice[T any](slice []T) {
 	}
 }
 
-// WriteSlice prefetches the elements of slice for writing.
-func WriteSlice[T any](slice []T) {
-	if len(slice) > 0 {
-		prefetchForWrite(uintptr(unsafe.Pointer(&slice[0])), uintptr(len(slice))*unsafe.Sizeof(slice[0]))
-	}
-}
-
 // Append prefetches the memory that an append of count elements to *slice writes, up to 1 KiB. It needs no lock on
 // *slice, since a torn read only gives a useless address.
 //
@@ -38,6 +31,21 @@ func WriteSlice[T any](slice []T) {
 func Append[T any](slice *[]T, count int) {
 	size := unsafe.Sizeof((*slice)[0])
 	prefetchForWrite(uintptr(unsafe.Pointer(unsafe.SliceData(*slice)))+uintptr(len(*slice))*size, min(uintptr(count)*size, 1<<10))
+}
+
+// Last prefetches the last element of *slice for reading. Like Append, it needs no lock.
+//
+//go:norace
+func Last[T any](slice *[]T) {
+	size := unsafe.Sizeof((*slice)[0])
+	prefetchForRead(uintptr(unsafe.Pointer(unsafe.SliceData(*slice)))+uintptr(len(*slice)-1)*size, size)
+}
+
+// Target prefetches **pointer for reading. Like Append, it needs no lock on *pointer.
+//
+//go:norace
+func Target[T any](pointer **T) {
+	prefetchForRead(uintptr(unsafe.Pointer(*pointer)), unsafe.Sizeof(**pointer))
 }
 
 // ReadFrom prefetches byteCount bytes from pointer on for reading. They may extend past its allocation.

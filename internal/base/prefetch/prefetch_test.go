@@ -15,7 +15,6 @@ func TestPrefetchAcceptsNilAndChangesNothing(t *testing.T) {
 		ReadSlice(data[start:])
 		ReadFrom(&data[start], 2000)
 		ReadEach([]*byte{nil, &data[start]}[:start%3], uintptr(start))
-		WriteSlice(data[:start])
 		Append(&data, start)
 		Write((*[300]byte)(data[start:]))
 	}

@@ -75,7 +75,15 @@ func loadWord(data []byte) (word uint64) {
 
 // Decode fills destination, which must have exactly the length of the string. It writes no other memory.
 func (t *Table) Decode(destination, coded []byte) error {
-	read, written := decodePrefixAssembly(t, destination, coded)
+	if read, written := t.decodeAvailable(destination, coded); read < len(coded) || written < len(destination) {
+		return fmt.Errorf("%w: expected %d bytes from %d codes, actual %d from %d", ErrMalformed, len(destination), len(coded), written, read)
+	}
+	return nil
+}
+
+// decodeAvailable stops at a code that is invalid or does not fit. It may overwrite all of destination.
+func (t *Table) decodeAvailable(destination, coded []byte) (read, written int) {
+	read, written = decodePrefixAssembly(t, destination, coded)
 	for ; read < len(coded); read++ {
 		code := coded[read]
 		word, length := t.words[code], int(t.lengths[code])
@@ -90,10 +98,7 @@ func (t *Table) Decode(destination, coded []byte) error {
 			destination[written] = byte(word)
 		}
 	}
-	if read < len(coded) || written < len(destination) {
-		return fmt.Errorf("%w: expected %d bytes from %d codes, actual %d from %d", ErrMalformed, len(destination), len(coded), written, read)
-	}
-	return nil
+	return read, written
 }
 
 // decodePrefix decodes for as long as destination has room for whole words.

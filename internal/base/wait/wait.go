@@ -50,3 +50,9 @@ func AddJitter(delay time.Duration) time.Duration { return delay/2 + rand.N(dela
 func GetBackoff(failureCount int, initial, limit time.Duration) time.Duration {
 	return AddJitter(min(initial<<min(max(failureCount-1, 0), 16), limit))
 }
+
+// GetGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
+// grid share a wake-up with each other and with Raft's heartbeats.
+func GetGridDelay(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}

@@ -30,6 +30,9 @@ type pageQuery struct {
 	// ranges is nil except for a reconciliation, and hashRatio is as in PageRead.
 	ranges    []wire.KeyRange
 	hashRatio int
+	// isOutline and tailKeyCount are as in PageRead.
+	isOutline    bool
+	tailKeyCount int
 }
 
 // The first byte of a cache key keeps pages and targets apart, whatever roots a request names.
@@ -52,7 +55,7 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	diff := &q.diff
 	key = binary.AppendUvarint(key, uint64(q.shard))
 	var flags byte
-	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues, q.isCompressed, diff.IncludesRevertedKeys} {
+	for bit, isSet := range [...]bool{diff.From != nil, diff.KeysOnly, diff.OldValues, q.isCompressed, diff.IncludesRevertedKeys, q.isOutline} {
 		if isSet {
 			flags |= 1 << bit
 		}
@@ -61,7 +64,7 @@ func (q *pageQuery) appendParameters(key []byte) []byte {
 	if diff.From != nil {
 		key = appendRoot(key, diff.From)
 	}
-	key = wire.AppendUvarints(key, uint64(diff.MaxBytes), uint64(diff.MaxChanges), uint64(q.splitBytes), uint64(q.hashRatio), uint64(len(q.ranges)))
+	key = wire.AppendUvarints(key, uint64(diff.MaxBytes), uint64(diff.MaxChanges), uint64(q.splitBytes), uint64(q.hashRatio), uint64(q.tailKeyCount), uint64(len(q.ranges)))
 	for _, keys := range q.ranges {
 		key = wire.AppendBytes(wire.AppendBytes(key, keys.AfterKey), keys.EndKey)
 	}
@@ -232,11 +235,11 @@ func (s *Service) readPage(t *task) int {
 	return len(entry.page.Changes)
 }
 
-func (s *Service) findChanges(id history.ChangesID) []byte {
+func (s *Service) findPage(id history.ChangesID) *builtPage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if entry := s.cache.byChanges[id]; entry != nil {
-		return entry.page.Changes
+		return &entry.page
 	}
 	return nil
 }
@@ -244,7 +247,7 @@ func (s *Service) findChanges(id history.ChangesID) []byte {
 // fillEntry reads the page of first, and answers the tasks that wait for it.
 func (s *Service) fillEntry(first *task, entry *cacheEntry) int {
 	query := &first.query
-	page, err := query.buildPage(s.findChanges)
+	page, err := query.buildPage(s.findPage)
 	s.mutex.Lock()
 	s.stats.NodesRead += uint64(page.NodesRead)
 	s.stats.ChangeEntriesRead += uint64(page.ChangeEntriesRead)

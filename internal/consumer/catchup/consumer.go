@@ -56,6 +56,8 @@ func (c *Consumer) Submit(requests []*rootdiffv1.PageRead) {
 			t.fail(err)
 		case !t.hasTarget():
 			t.awaitTarget()
+		case request.IsStandbyOnly:
+			t.enqueue()
 		case time.Since(start) < maxInlineDuration:
 			c.service.runOrEnqueue(t)
 		default:

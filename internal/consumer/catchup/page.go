@@ -38,33 +38,37 @@ func (p *builtPage) getSizeBytes() int {
 	return byteCount
 }
 
-// buildPage reads the page of q. findChanges returns the compressed changes of another page, or nil.
-func (q *pageQuery) buildPage(findChanges func(history.ChangesID) []byte) (page builtPage, err error) {
+// buildPage reads the page of q. findPage returns another page with equal, compressed changes, or nil.
+func (q *pageQuery) buildPage(findPage func(history.ChangesID) *builtPage) (page builtPage, err error) {
 	request := q.diff
-	var sharedChanges []byte
+	request.MayBeSplit = q.splitBytes > 0
+	var shared *builtPage
 	if q.isCompressed {
-		request.Allocate = recycle.TakeBuffer
+		request.Allocate, request.AcceptsBundle = recycle.TakeBuffer, !q.isOutline
 		request.HasChanges = func(id history.ChangesID) bool {
-			page.changesID, sharedChanges = id, findChanges(id)
-			return sharedChanges != nil
+			page.changesID, shared = id, findPage(id)
+			return shared != nil
 		}
 	}
-	if q.ranges != nil {
+	switch {
+	case q.isOutline:
+		page.DiffPage, page.splitKeys, err = q.store.ReadOutline(request, q.tailKeyCount, maxSplitKeyCount, maxSplitKeyBytes)
+	case q.ranges != nil:
 		page.DiffPage, err = q.readRanges()
-	} else {
+	default:
 		page.DiffPage, err = q.store.ReadDiffPage(request)
 	}
 	switch {
 	case err != nil:
 	case page.Done && len(request.EndKey) > 0:
 		page.Done, page.LastKey = false, bytes.Clone(request.EndKey)
-	case !page.Done && q.splitBytes > 0 && 2*request.MaxBytes >= q.splitBytes:
+	case !page.Done && !q.isOutline && q.splitBytes > 0 && 2*request.MaxBytes >= q.splitBytes:
 		// Smaller pages are the first of a diff, which may be short, or those of a node that lacks memory.
 		page.splitKeys, err = q.splitRemainder(page.LastKey)
 	}
-	if sharedChanges != nil {
-		page.Changes, page.isCompressed, page.isShared = sharedChanges, true, true
-	} else if err == nil && q.isCompressed && len(page.Changes) >= minCompressedBytes {
+	if shared != nil {
+		page.Changes, page.IsBundle, page.isCompressed, page.isShared = shared.Changes, shared.IsBundle, true, true
+	} else if err == nil && q.isCompressed && (page.IsBundle || len(page.Changes) >= minCompressedBytes) {
 		err = page.compressChanges()
 	}
 	if err != nil {

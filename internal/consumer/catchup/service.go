@@ -33,12 +33,22 @@ type Shard interface {
 	ReadCurrentRoot(done func(wire.Root, error))
 }
 
+// Standby serves the requests with is_standby_only.
+type Standby interface {
+	// AwaitGeneration calls done once the standby site has stored generation, or at once if shard has no standby replica.
+	AwaitGeneration(shard uint32, generation uint64, done func(error))
+	// GetLossGeneration returns the generation of the shard's last recovery, up to the one at recoveryGeneration, that may have lost
+	// a root which the standby site had stored, or 0.
+	GetLossGeneration(shard uint32, recoveryGeneration uint64) uint64
+}
+
 // Config configures a Service.
 type Config struct {
 	// GetShard returns a serving replica, or the error with which to answer the request.
 	GetShard func(shard uint32) (Shard, error)
 	// GetMinimumDepth returns the minimum write-back depth of a shard's writes after generation, or 0 if it is unknown.
 	GetMinimumDepth func(shard uint32, generation uint64) uint8
+	Standby         Standby
 	// Scheduler runs the reads that are not inline.
 	Scheduler *admission.Scheduler
 	// CacheBytes bounds the page cache.

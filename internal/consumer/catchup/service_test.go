@@ -91,7 +91,7 @@ func newTestShard(t testing.TB, config Config) *testShard {
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.GetShard = func(uint32) (Shard, error) { return s, nil }
 	config.GetMinimumDepth = func(uint32, uint64) uint8 { return 0 }
-	config.Scheduler = admission.NewScheduler(t.Context(), &s.controller, 8)
+	config.Scheduler = admission.NewScheduler(t.Context(), &s.controller, 8, nil)
 	s.service = NewService(config)
 	t.Cleanup(func() {
 		s.service.Close()

@@ -62,7 +62,7 @@ func (t *task) parseRequest() (err error) {
 	if prefixes := request.Prefixes; len(prefixes) > 1 || len(prefixes) == 1 && len(prefixes[0]) == 0 {
 		diff.Prefixes = keyspace.NormalizePrefixes(prefixes)
 	}
-	t.query.hashRatio = int(request.HashRatio)
+	t.query.hashRatio, t.query.isOutline, t.query.tailKeyCount = int(request.HashRatio), request.IsOutline, int(request.TailKeyCount)
 	t.query.ranges, err = parseRanges(request)
 	if err != nil {
 		return err
@@ -149,7 +149,7 @@ func (t *task) awaitTarget() {
 	t.shard.AwaitPosition(t.query.diff.To.Position, targetTimeout, func(lagErr error) {
 		if lagErr == nil {
 			t.current = t.query.diff.To
-			t.consumer.service.enqueue(t)
+			t.enqueue()
 			return
 		}
 		timer := time.AfterFunc(confirmationTimeout, func() { t.fail(lagErr) })
@@ -181,8 +181,37 @@ func (t *task) handleConfirmation(current wire.Root, err error) {
 	case t.hasExactTo() && !t.hasTarget():
 		t.failWithResnapshot("to root %s is past the current root %s", diff.To, current)
 	default:
-		t.consumer.service.enqueue(t)
+		t.enqueue()
 	}
+}
+
+// enqueue requires that the replica has the target. A bare or an earlier target is at most the current root.
+func (t *task) enqueue() {
+	s := t.consumer.service
+	if !t.request.IsStandbyOnly {
+		s.enqueue(t)
+		return
+	}
+	generation := t.current.Generation
+	if t.hasExactTo() {
+		generation = t.query.diff.To.Generation
+	}
+	s.config.Standby.AwaitGeneration(t.request.Shard, generation, func(err error) {
+		if err != nil {
+			t.fail(err)
+		} else {
+			s.enqueue(t)
+		}
+	})
+}
+
+// getLossGeneration returns the generation of the last recovery that may have lost a root which the caller has read, or 0.
+func (t *task) getLossGeneration() uint64 {
+	generation := t.shard.GetRecoveryGeneration()
+	if t.request.IsStandbyOnly && generation > 0 {
+		return t.consumer.service.config.Standby.GetLossGeneration(t.request.Shard, generation)
+	}
+	return generation
 }
 
 // resolveBareRoots replaces bare hashes with their latest occurrences. It may read the disk.
@@ -210,7 +239,7 @@ func (t *task) resolveBareRoots() error {
 		return t.newBackwardsError()
 	}
 	// Such a caller may have keys from any root after its cursor, and those of a lost root are in no diff.
-	if diff.IncludesRevertedKeys && diff.From != nil && diff.From.Generation < t.shard.GetRecoveryGeneration() {
+	if diff.IncludesRevertedKeys && diff.From != nil && diff.From.Generation < t.getLossGeneration() {
 		return apierror.New(apierror.Resnapshot, "shard %d was recovered from a lost quorum after %s, so the copy may have lost writes that its stored cursor does not show",
 			t.query.shard, diff.From.Position)
 	}
@@ -229,7 +258,7 @@ func (t *task) complete(entry *cacheEntry, err error) {
 	}
 	page := &entry.page
 	result := &rootdiffv1.PageReadResult{Changes: page.Changes, ChangeCount: uint32(page.ChangeCount), Done: page.Done, IsToEarlier: t.isToEarlier,
-		IsCompressed: page.isCompressed, SplitKeys: page.splitKeys}
+		IsCompressed: page.isCompressed, IsBundle: page.IsBundle, SplitKeys: page.splitKeys}
 	if failpoint.IsActive("malformed_page") {
 		result.ChangeCount = min(result.ChangeCount, 100)
 	}

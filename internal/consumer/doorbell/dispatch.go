@@ -12,6 +12,8 @@ const (
 	// minTickCost and checkCost pace ticks that send few frames.
 	minTickCost = 2 * time.Millisecond
 	checkCost   = 5 * time.Microsecond
+	// minFrameCost lengthens the tick of a relay whose frames would otherwise take more than about half a core.
+	minFrameCost = 40 * time.Microsecond
 	// dispatchBurst is the pacing credit that an idle relay accumulates.
 	dispatchBurst = 20 * time.Millisecond
 	// cohortSize bounds how many frames one goroutine sends. Each cohort gets the roots that are
@@ -30,7 +32,8 @@ type cohort struct {
 
 // getTickInterval returns the tick when every subscriber gets a frame. The caller holds r.mutex.
 func (r *Relay) getTickInterval() time.Duration {
-	return r.config.Admission.GetInterval(time.Now(), admission.FrameCadence, r.stats.SubscriberCount)
+	crowdInterval := min(time.Duration(r.stats.SubscriberCount)*minFrameCost, admission.FrameCadence.Overloaded)
+	return max(r.config.Admission.GetInterval(time.Now(), admission.FrameCadence, r.stats.SubscriberCount), crowdInterval)
 }
 
 // schedulePlan makes the dispatcher plan the feeds at its next step. The caller holds r.mutex.
@@ -52,7 +55,7 @@ func (r *Relay) runDispatcher() {
 		case <-r.wake:
 		case <-poll.C:
 		}
-		poll.Reset(getGridDelay(pollInterval))
+		poll.Reset(wait.GetGridDelay(pollInterval))
 		var tickCost time.Duration
 		for index := 0; ; index++ {
 			cost, hasCohort := r.runStep(index)
@@ -132,10 +135,4 @@ func (r *Relay) visitSubscriber(s *subscriber, now time.Time, elapsed time.Durat
 	r.stats.FramesSent++
 	r.stats.BytesSent += uint64(len(frame.encoded))
 	return frame
-}
-
-// getGridDelay returns the time until the wall clock's next multiple of interval. Timers on that
-// grid share a wake-up with each other and with Raft's heartbeats.
-func getGridDelay(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
 }

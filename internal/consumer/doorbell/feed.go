@@ -50,6 +50,8 @@ type feed struct {
 	shards, plannedShards []uint32
 	intervals             feedIntervals
 	neededAt, requestedAt time.Time
+	// heardAt is when the source sent its last frame.
+	heardAt time.Time
 	// isFailing is true from a failed attempt until the next frame.
 	isFailing bool
 	// attempt is nil unless a remote stream is open or opening.
@@ -164,7 +166,7 @@ func (r *Relay) receiveRemoteFrames(parent context.Context, f *feed) error {
 	defer cancel()
 	r.setAttempt(f, &feedAttempt{address: address, cancel: cancel})
 	defer r.setAttempt(f, nil)
-	stream, err := peerpb.NewRootFeedClient(connection).Feed(rpc.WithClusterID(ctx, r.config.GetTopology().GetClusterId()))
+	stream, err := peerpb.NewRootFeedClient(connection).Feed(rpc.WithClusterID(rpc.WithNodeID(ctx, f.nodeID), r.config.GetTopology().GetClusterId()))
 	if err != nil {
 		return err
 	}
@@ -209,6 +211,20 @@ func (r *Relay) hasFeedFrom(nodeID uint32) bool {
 	return r.feeds[feedKey{nodeID, false}] != nil || r.feeds[feedKey{nodeID, true}] != nil
 }
 
+// hearsMostReplicas reports whether a majority of the nodes of shard have sent recent frames. The caller holds r.mutex.
+func (r *Relay) hearsMostReplicas(shard uint32, now time.Time) bool {
+	placements, heardCount := r.config.GetTopology().GetShards(), 0
+	if int(shard) >= len(placements) {
+		return false
+	}
+	for _, nodeID := range placements[shard].NodeIds {
+		if f := r.feeds[feedKey{nodeID: nodeID}]; f != nil && now.Sub(f.heardAt) < feedSilenceTimeout {
+			heardCount++
+		}
+	}
+	return 2*heardCount > len(placements[shard].NodeIds)
+}
+
 func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -229,6 +245,7 @@ func (r *Relay) applyFrame(f *feed, frame *peerpb.FeedFrame) error {
 		return err
 	}
 	delay := max(0, now.Sub(r.clockOrigin)-time.Duration(frame.RelayClockUs)*time.Microsecond)
+	f.heardAt = now.Add(-delay)
 	r.frameDelay += (min(delay, feedSilenceTimeout) - r.frameDelay) / 16
 	if age := now.Sub(f.requestedAt); age > maxClockSyncInterval || age > max(minClockSyncInterval, 8*r.intervals.frame) && delay > maxFrameDelay {
 		wait.Notify(f.requestDue)

@@ -84,6 +84,9 @@ func (r *Relay) buildFrame(selection *selection, fromVersion uint64, owner *subs
 		entry := &r.table.entries[shard]
 		if entry.isStale(now) {
 			message.StaleShards = append(message.StaleShards, shard)
+			if r.hearsMostReplicas(shard, now) {
+				message.ReachedShards = append(message.ReachedShards, shard)
+			}
 		}
 		sentVersion := fromVersion
 		if owner != nil {

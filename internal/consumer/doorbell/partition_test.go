@@ -63,6 +63,20 @@ func TestCutOffRelayRecoversWhileShortOfCPU(t *testing.T) {
 	})
 }
 
+func TestStaleShardIsReachedWhileTheRelayHearsMostReplicas(t *testing.T) {
+	runCluster(t, 5, 3, func(t *testing.T, c *testCluster) {
+		subscriber := c.subscribe(1)
+		require.Empty(t, subscriber.observeAfter(time.Second).reachedShards)
+		for _, node := range c.nodes {
+			node.freeze()
+		}
+		require.Equal(t, []uint32{0, 1, 2}, subscriber.observeAfter(staleAge+heartbeatInterval).reachedShards)
+		c.setReachableCount(2)
+		actual := subscriber.observeAfter(feedSilenceTimeout + heartbeatInterval)
+		require.Equal(t, [][]uint32{{0, 1, 2}, {0}}, [][]uint32{actual.staleShards, actual.reachedShards})
+	})
+}
+
 func TestUnneededFeedLeavesSharedConnectionOpen(t *testing.T) {
 	runLargeCluster(t, func(t *testing.T, c *testCluster, _ []*testSubscriber) {
 		relay, collector := c.nodes[testRelayIDs[0]-1].relay, c.nodes[testRelayIDs[1]-1]

@@ -44,7 +44,7 @@ func (r *Relay) planFeeds(now time.Time) {
 	r.sourceCount = min(len(r.feeds)+collectedCount, max(len(topology.GetNodes()), len(r.feeds)))
 	feedCount := time.Duration(len(r.feeds))
 	r.intervals = feedIntervals{
-		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/10, feedCount*250*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
+		frame:     min(max(minFeedFrameInterval, r.getTickInterval()/5, feedCount*250*time.Microsecond), maxFeedFrameInterval).Round(minFeedFrameInterval),
 		heartbeat: min(max(minFeedHeartbeatInterval, time.Duration(r.sourceCount)*time.Millisecond), maxFeedHeartbeatInterval).Round(minFeedHeartbeatInterval),
 	}
 	for _, f := range r.feeds {

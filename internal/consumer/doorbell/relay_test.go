@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -99,7 +100,7 @@ func TestRootWithOldConfirmationIsWithheld(t *testing.T) {
 		c.nodes[0].freeze()
 		time.Sleep(2 * time.Second)
 		late := c.subscribe(1)
-		require.Equal(t, observation{generations: map[uint32]uint64{}, staleShards: []uint32{0, 1}}, late.observeAfter(time.Second))
+		require.Equal(t, observation{generations: map[uint32]uint64{}, staleShards: []uint32{0, 1}, reachedShards: []uint32{0, 1}}, late.observeAfter(time.Second))
 
 		c.nodes[0].frozenAt.Store(nil)
 		late.requireGenerations(settleTime, map[uint32]uint64{0: 1, 1: 1})
@@ -121,7 +122,7 @@ func TestFirstConfirmationPrecedesHeartbeatAndSharesOneFrame(t *testing.T) {
 			replica.slots.Publish(0, makeRoot(0, uint64(index+2)), depth)
 			subscribers[0].requireGenerations(time.Second, map[uint32]uint64{})
 		}
-		time.Sleep(getGridDelay(minFeedHeartbeatInterval) + time.Millisecond)
+		time.Sleep(wait.GetGridDelay(minFeedHeartbeatInterval) + time.Millisecond)
 		earlierFrameCount := relay.Stats().FramesEncoded
 
 		replica.frozenAt.Store(nil)

@@ -76,7 +76,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 	for {
 		var confirmationPoll <-chan time.Time
 		if slices.ContainsFunc(s.progress, sourceProgress.isUnconfirmed) {
-			confirmationPoll = time.After(getGridDelay(confirmationPollInterval))
+			confirmationPoll = time.After(wait.GetGridDelay(confirmationPollInterval))
 		}
 		withAllStates := true
 		select {
@@ -96,7 +96,7 @@ func (r *Relay) runSource(ctx context.Context, requests <-chan *peerpb.FeedReque
 		}
 		frame := s.readFrame(withAllStates)
 		if withAllStates {
-			heartbeat.Reset(getGridDelay(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond)))
+			heartbeat.Reset(wait.GetGridDelay(max(minFeedHeartbeatInterval, time.Duration(s.request.HeartbeatIntervalUs)*time.Microsecond)))
 		} else if len(frame.Doorbells) == 0 {
 			continue
 		}

@@ -193,6 +193,7 @@ type testSubscriber struct {
 	depth         uint8
 	doorbellCount int
 	staleShards   []uint32
+	reachedShards []uint32
 	receivedAt    time.Time
 }
 
@@ -241,7 +242,7 @@ func (s *testSubscriber) receiveFrame(message []byte, stall time.Duration) error
 	if gap := time.Since(s.receivedAt) - stall; gap > 250*time.Millisecond {
 		s.t.Errorf("gap between frames is %s", gap)
 	}
-	s.staleShards, s.receivedAt = frame.StaleShards, time.Now()
+	s.staleShards, s.reachedShards, s.receivedAt = frame.StaleShards, frame.ReachedShards, time.Now()
 	return decodeDoorbells(frame.Doorbells, wire.MaxShardCount, func(doorbell *wire.Doorbell) {
 		if previous := s.generations[doorbell.Shard]; doorbell.Root.Generation <= previous || doorbell.Root != makeRoot(doorbell.Shard, doorbell.Root.Generation) {
 			s.t.Errorf("shard %d: root %s follows generation %d", doorbell.Shard, doorbell.Root, previous)
@@ -257,6 +258,7 @@ type observation struct {
 	depth         uint8
 	doorbellCount int
 	staleShards   []uint32
+	reachedShards []uint32
 }
 
 func (s *testSubscriber) observeAfter(duration time.Duration) observation {
@@ -264,7 +266,7 @@ func (s *testSubscriber) observeAfter(duration time.Duration) observation {
 	synctest.Wait()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return observation{maps.Clone(s.generations), s.depth, s.doorbellCount, s.staleShards}
+	return observation{maps.Clone(s.generations), s.depth, s.doorbellCount, s.staleShards, s.reachedShards}
 }
 
 func (s *testSubscriber) requireGenerations(duration time.Duration, expected map[uint32]uint64) {

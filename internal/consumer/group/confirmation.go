@@ -45,7 +45,7 @@ func (g *group) confirmReceipt(receipt wire.Receipt, isConfirmation bool, now ti
 		state.CursorBatchNumber = receipt.BatchNumber
 	}
 	if !receipt.StartsSnapshot && receipt.BatchNumber > state.ConfirmedBatchNumber {
-		state.ConfirmedBatchNumber, isChanged = receipt.BatchNumber, true
+		state.ConfirmedBatchNumber, state.HasOtherRun, isChanged = receipt.BatchNumber, false, true
 	}
 	if isChanged && isConfirmation {
 		g.markUnsaved(state)

@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,15 +26,22 @@ type Coordinator struct {
 	generations timeline
 	// removals precede the other results of the next TakeChanges.
 	removals []*peerpb.GroupChange
+	// standbyIndex is the last result of metadata.Leader.GetStandbyIndex.
+	standbyIndex uint64
+	// forcedVersion is that of the metadata group's last recovery, or 0.
+	forcedVersion uint64
 }
 
-// NewCoordinator continues from the replicated records.
-func NewCoordinator(records []*peerpb.GroupRecord, now time.Time) *Coordinator {
-	c := &Coordinator{groups: map[ID]*group{}, quota: quota{byCredential: map[string]usage{}}}
+// NewCoordinator continues from the replicated records. forcedVersion is ClusterState.forced_version.
+func NewCoordinator(records []*peerpb.GroupRecord, forcedVersion uint64, now time.Time) *Coordinator {
+	c := &Coordinator{groups: map[ID]*group{}, quota: quota{byCredential: map[string]usage{}}, standbyIndex: math.MaxUint64, forcedVersion: forcedVersion}
 	for _, record := range records {
 		g := newGroup(record, &c.quota)
 		if record.MemberCount > 0 {
 			g.waitUntil = now.Add(recoveryDuration)
+		}
+		if g.mode == modeExclusive {
+			g.applyRecovery(forcedVersion, now)
 		}
 		c.groups[g.id] = g
 	}
@@ -59,7 +67,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, t
 		case heartbeat.IsConfirmation:
 			err = g.recordConfirmation(heartbeat, now)
 		default:
-			err = g.recordHeartbeat(heartbeat, topology.FormerShardCounts, now)
+			err = c.recordHeartbeat(g, heartbeat, topology, now)
 		}
 		if otherID, isDeferred := errors.AsType[otherProcessError](err); isDeferred {
 			results[index].Assignment = &rootdiffv1.GroupAssignment{OtherProcessId: uint64(otherID)}
@@ -79,7 +87,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, t
 		}
 		// Only a renewal shows that members can reach this coordinator.
 		if _, isPlanned := blockers[g]; !isPlanned && g.renewedAt.Equal(now) {
-			g.excludePlacements(func(index int) bool { return g.isBlocked(g.states[index], now) })
+			g.excludePlacements(func(index int) bool { return g.states[index].hasUnknownHolder() || g.isBlocked(g.states[index], now) })
 			g.planTargets(now)
 			blockers[g] = g.listBlockingMembers(maxListedBlockingMemberCount, now)
 		}
@@ -92,7 +100,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, t
 func (g *group) buildAssignment(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) *rootdiffv1.GroupAssignment {
 	assignment := &rootdiffv1.GroupAssignment{NextHeartbeatMs: g.getNextHeartbeatMs(now)}
 	// A later request of the same batch may have ended the process or changed the mode.
-	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; hasEnded || heartbeat.IsLast || getMode(heartbeat) != g.mode {
+	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; hasEnded || heartbeat.IsLast || !g.hasMode(heartbeat) {
 		return assignment
 	}
 	indexes := g.grantShards(heartbeat.Member)
@@ -112,11 +120,7 @@ func (g *group) recordConfirmation(confirmation *rootdiffv1.GroupHeartbeat, now 
 	switch {
 	case err != nil || confirmation.Member == "":
 	case confirmation.IsLeaving:
-		// Like a join, a departure names its process, so that a delayed one ends no later process.
-		if processIDs := g.listProcessIDs(confirmation.Member); len(processIDs) > 0 && processIDs[0] != confirmation.ReplacedProcessId {
-			return otherProcessError(processIDs[0])
-		}
-		g.releaseMember(confirmation.Member, now)
+		return g.recordDeparture(confirmation, now)
 	case len(g.keepAlives) <= 2*maxMembersPerGroup:
 		g.keepAlives[confirmation.Member] = now
 	}
@@ -129,15 +133,22 @@ func (g *group) releaseMember(id string, now time.Time) {
 }
 
 // admitMember refuses a heartbeat before it has any effect on the other members.
-func (g *group) admitMember(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCounts []uint32, now time.Time) error {
+func (c *Coordinator) admitMember(g *group, heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology, now time.Time) error {
 	isFull := len(g.members) >= maxMembersPerGroup && now.Sub(g.renewedAt) < recoveryDuration
 	if isFull && g.members[heartbeat.Member] == nil && !heartbeat.IsLeaving {
 		return apierror.New(apierror.Overloaded, "group %q has its limit of %d members", heartbeat.Group, maxMembersPerGroup)
 	}
 	if _, hasEnded := g.endedProcesses[heartbeat.ProcessId]; !hasEnded {
-		err := g.adoptMode(heartbeat, now)
+		if g.isBeingRemoved() && g.dropIndex > c.standbyIndex {
+			return g.newRemovalError(apierror.Unavailable)
+		}
+		err := g.adoptMode(heartbeat, topology.RecoveryGenerations, now)
+		if err == nil {
+			g.applyRecovery(c.forcedVersion, now)
+			err = g.finishDrop(c.standbyIndex)
+		}
 		if err == nil && heartbeat.StoresCursors {
-			err = g.addVacatedShards(heartbeat.Prefixes, formerShardCounts)
+			err = g.addVacatedShards(heartbeat.Prefixes, topology.FormerShardCounts)
 		}
 		if err != nil || !heartbeat.StoresCursors {
 			return err
@@ -146,11 +157,11 @@ func (g *group) admitMember(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCou
 	return g.admitProcess(heartbeat, now)
 }
 
-func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShardCounts []uint32, now time.Time) error {
+func (c *Coordinator) recordHeartbeat(g *group, heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology, now time.Time) error {
 	if heartbeat.IsLast {
 		defer g.endProcess(heartbeat.ProcessId, now)
 	}
-	if err := g.admitMember(heartbeat, formerShardCounts, now); err != nil {
+	if err := c.admitMember(g, heartbeat, topology, now); err != nil {
 		return err
 	}
 	leaseStart, held := g.getLeaseStart(heartbeat, now), indexLeases(heartbeat)
@@ -172,10 +183,11 @@ func (g *group) recordHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, formerShar
 		// A member cannot claim a shard from the holder of its lease.
 		claimedShards := slices.DeleteFunc(slices.Clone(heartbeat.Shards), func(shard uint32) bool {
 			state := g.stateByShard[shard]
-			return state != nil && state.Holder != "" && state.Holder != heartbeat.Member
+			return state != nil && (state.hasUnknownHolder() || state.Holder != "" && state.Holder != heartbeat.Member)
 		})
 		g.lastRenewedMember = g.renewMember(heartbeat.Member, claimedShards, leaseStart, now)
 		g.lastRenewedMember.mustConfirm, g.lastRenewedMember.processID = !heartbeat.IsConfirmationOptional, heartbeat.ProcessId
+		g.runHashes[heartbeat.Member] = hashRunID(heartbeat.RunId)
 		g.lastRenewedMember.isStalled = heartbeat.IsStalled || overdue != nil
 	}
 	return nil
@@ -200,6 +212,10 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 		return nil, err
 	}
 	record := &peerpb.GroupRecord{Name: id.Name, Instance: id.Instance, Credential: heartbeat.Credential, ContactUnixMs: now.UnixMilli()}
+	// A lease from before the last recovery shows that this may have lost the whole record.
+	if !hasLeaseBefore(heartbeat, c.forcedVersion) {
+		record.ForcedVersion = c.forcedVersion
+	}
 	for _, shard := range shards {
 		record.Shards = append(record.Shards, &peerpb.GroupShard{Shard: shard})
 	}
@@ -208,13 +224,22 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 	return c.groups[id], nil
 }
 
-// RemoveGroup forgets a group and its cursors, if id is one. Members that still run create it again.
+// RemoveGroup forgets a group and its cursors, if id is one. Members that still run create it again. A group that the standby site
+// may trust is only emptied, and needs finishRemoval.
 func (c *Coordinator) RemoveGroup(id ID) {
-	if g := c.groups[id]; g != nil {
-		c.quota.addUsage(g.credential, usage{-1, -len(g.states), -g.extraBytes})
-		c.removals = append(c.removals, &peerpb.GroupChange{Record: &peerpb.GroupRecord{Name: id.Name, Instance: id.Instance}, IsRemoval: true})
-		delete(c.groups, id)
+	switch g := c.groups[id]; {
+	case g == nil:
+	case c.standbyIndex == math.MaxUint64 || !g.isStandbyOnly && g.dropIndex == 0:
+		c.deleteGroup(g)
+	case !g.isBeingRemoved():
+		g.beginRemoval(c.forcedVersion)
 	}
+}
+
+func (c *Coordinator) deleteGroup(g *group) {
+	c.quota.addUsage(g.credential, usage{-1, -len(g.states), -g.extraBytes})
+	c.removals = append(c.removals, &peerpb.GroupChange{Record: &peerpb.GroupRecord{Name: g.id.Name, Instance: g.id.Instance}, IsRemoval: true})
+	delete(c.groups, g.id)
 }
 
 // RemoveMember passes on the shards of a stopped member, in each group with name and, unless it is nil, instance. It returns those groups.
@@ -226,6 +251,10 @@ func (c *Coordinator) RemoveMember(name string, instance *string, memberID strin
 	for id, g := range c.groups {
 		switch {
 		case id.Name != name || instance != nil && id.Instance != *instance:
+		case memberID == wire.UnknownMemberID && g.hasUnknownHolders() && now.Before(g.waitUntil):
+			refusal = apierror.New(apierror.ConditionFailed, "the running members of group %q may not have reached the coordinator yet; repeat the command", name)
+		case memberID == wire.UnknownMemberID && g.hasUnknownHolders():
+			matches = append(matches, g)
 		case g.isLive(memberID, now) && !slices.ContainsFunc(g.states,
 			func(state *shardState) bool { return state.Holder == memberID && g.isOverdue(state, now) }):
 			refusal = apierror.New(apierror.ConditionFailed, "member %q of group %q is running; stop it first", memberID, name)
@@ -237,7 +266,11 @@ func (c *Coordinator) RemoveMember(name string, instance *string, memberID strin
 		return nil, refusal
 	}
 	for _, g := range matches {
-		g.releaseMember(memberID, now)
+		if memberID == wire.UnknownMemberID && g.hasUnknownHolders() {
+			g.releaseUnknownHolders()
+		} else {
+			g.releaseMember(memberID, now)
+		}
 		consumers = append(consumers, g.describeGroup(c.generations, now))
 	}
 	return consumers, nil
@@ -264,6 +297,7 @@ func (c *Coordinator) TakeChanges(isPeriodic bool, now time.Time) (changes []*pe
 		isDue := isPeriodic && g.contactAt.After(g.savedContactAt) && now.Sub(g.savedContactAt) >= saveInterval
 		if isDue {
 			maps.DeleteFunc(g.keepAlives, func(_ string, confirmedAt time.Time) bool { return now.Sub(confirmedAt) >= wire.GroupLeaseDuration })
+			maps.DeleteFunc(g.runHashes, func(id string, _ uint64) bool { return g.members[id] == nil })
 			maps.DeleteFunc(g.endedProcesses, func(_ uint64, endedAt time.Time) bool { return now.Sub(endedAt) >= wire.GroupStallTimeout })
 		}
 		if !isDue && !g.hasUnsavedShards {

@@ -43,7 +43,7 @@ type simulation struct {
 
 func newSimulation(t *testing.T, seed uint64, memberCount int) *simulation {
 	s := &simulation{T: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), members: map[string]*simulatedMember{}}
-	s.coordinator = NewCoordinator(nil, s.now)
+	s.coordinator = NewCoordinator(nil, 0, s.now)
 	s.addMembers(memberCount)
 	s.run(3 * time.Second)
 	s.requireBalance()
@@ -165,6 +165,61 @@ func TestChurnNeverGivesAShardTwoMembers(t *testing.T) {
 	}
 }
 
+// The crashing member dies before it reads anything, so a shard counts as read only while a healthy member has it (report-1).
+// A loop is known from its first expiry, and the run that joined just before that expires a lease later.
+func TestCrashLoopLeavesNoShardUnreadBeyondTwoLeases(t *testing.T) {
+	for _, lifetime := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 600 * time.Millisecond, time.Second} {
+		for _, restartDelay := range []time.Duration{100 * time.Millisecond, time.Second, 3 * time.Second} {
+			t.Run(fmt.Sprint(lifetime, ",", restartDelay), func(t *testing.T) {
+				s := newSimulation(t, 1, 2)
+				var unreadDurations [shardCount]time.Duration
+				var longest time.Duration
+				runAndMeasure := func(duration time.Duration) {
+					for range duration / stepInterval {
+						s.run(stepInterval)
+						for shard := range uint32(shardCount) {
+							unreadDurations[shard] += stepInterval
+							longest = max(longest, unreadDurations[shard])
+							if containsShard(s.members["1"].shards, shard) || containsShard(s.members["2"].shards, shard) {
+								unreadDurations[shard] = 0
+							}
+						}
+					}
+				}
+				for end := s.now.Add(20 * time.Second); s.now.Before(end); {
+					s.addMembers(1)
+					id := fmt.Sprint(s.joinCount)
+					s.members[id].nextHeartbeatAt = s.now
+					runAndMeasure(lifetime)
+					delete(s.members, id)
+					runAndMeasure(restartDelay)
+				}
+				require.LessOrEqual(t, longest, 2*wire.GroupLeaseDuration+2*stepInterval)
+				s.addMembers(1)
+				s.run(4 * time.Second)
+				s.requireBalance()
+			})
+		}
+	}
+}
+
+func TestNewMembersKeepTheirShareWhenAnotherCrashes(t *testing.T) {
+	s := newSimulation(t, 1, 1)
+	s.addMembers(1)
+	s.members["2"].nextHeartbeatAt = s.now
+	s.run(stepInterval)
+	delete(s.members, "2")
+	s.run(wire.GroupHeartbeatInterval)
+	s.addMembers(2)
+	for range 4 * time.Second / stepInterval {
+		earlierCounts := []int{len(s.members["3"].shards), len(s.members["4"].shards)}
+		s.run(stepInterval)
+		require.GreaterOrEqual(t, len(s.members["3"].shards), min(earlierCounts[0], shardCount/4))
+		require.GreaterOrEqual(t, len(s.members["4"].shards), min(earlierCounts[1], shardCount/4))
+	}
+	s.requireBalance()
+}
+
 func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
 	for name, isReplaced := range map[string]bool{"paused": false, "replaced": true} {
 		t.Run(name, func(t *testing.T) {
@@ -175,7 +230,7 @@ func TestMembersKeepTheirShardsAcrossAnAbsentCoordinator(t *testing.T) {
 			s.run(time.Minute)
 			s.coordinator = coordinator
 			if isReplaced {
-				s.coordinator = NewCoordinator(nil, s.now)
+				s.coordinator = NewCoordinator(nil, 0, s.now)
 			}
 			for _, m := range s.members {
 				m.nextHeartbeatAt = s.now.Add(time.Duration(s.random.Int64N(int64(3 * time.Second))))

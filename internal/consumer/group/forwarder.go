@@ -48,16 +48,11 @@ func NewForwarder(node Node) *Forwarder { return &Forwarder{node: node} }
 
 // ConfirmCursors implements the method of the Groups service.
 func (f *Forwarder) ConfirmCursors(ctx context.Context, request *rootdiffv1.ConfirmCursorsRequest) (*rootdiffv1.ConfirmCursorsResponse, error) {
-	confirmation := &rootdiffv1.GroupHeartbeat{
-		Group: request.Group, Prefixes: request.Prefixes, Member: request.Member, Cursors: request.Cursors, IsLeaving: request.IsLeaving, IsConfirmation: true,
-	}
-	for {
-		assignment, err := f.RenewMembership(ctx, confirmation)
-		if assignment.GetOtherProcessId() == 0 {
-			return &rootdiffv1.ConfirmCursorsResponse{}, err
-		}
-		confirmation.ReplacedProcessId = assignment.OtherProcessId
-	}
+	_, err := f.RenewMembership(ctx, &rootdiffv1.GroupHeartbeat{
+		Group: request.Group, Prefixes: request.Prefixes, Member: request.Member, RunId: request.RunId, Cursors: request.Cursors, IsLeaving: request.IsLeaving,
+		IsConfirmation: true,
+	})
+	return &rootdiffv1.ConfirmCursorsResponse{}, err
 }
 
 // RenewMembership implements the method of the Groups service.

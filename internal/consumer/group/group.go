@@ -14,9 +14,10 @@ import (
 
 // Short names of the cursor modes.
 const (
-	modeOwn       = peerpb.CursorMode_CURSOR_MODE_OWN
-	modeExclusive = peerpb.CursorMode_CURSOR_MODE_EXCLUSIVE
-	modeFenced    = peerpb.CursorMode_CURSOR_MODE_FENCED
+	modeUnspecified = peerpb.CursorMode_CURSOR_MODE_UNSPECIFIED
+	modeOwn         = peerpb.CursorMode_CURSOR_MODE_OWN
+	modeExclusive   = peerpb.CursorMode_CURSOR_MODE_EXCLUSIVE
+	modeFenced      = peerpb.CursorMode_CURSOR_MODE_FENCED
 )
 
 func getMode(heartbeat *rootdiffv1.GroupHeartbeat) peerpb.CursorMode {
@@ -29,7 +30,10 @@ func getMode(heartbeat *rootdiffv1.GroupHeartbeat) peerpb.CursorMode {
 	return modeOwn
 }
 
-func describeMode(mode peerpb.CursorMode) string {
+func describeMode(mode peerpb.CursorMode, isStandbyOnly bool) string {
+	if isStandbyOnly {
+		return describeMode(mode, false) + ", with standby_only"
+	}
 	switch mode {
 	case modeFenced:
 		return "stored cursors with a fenced sink"
@@ -57,6 +61,12 @@ type group struct {
 	membership
 	id   ID
 	mode peerpb.CursorMode
+	// isStandbyOnly counts as a part of the mode.
+	isStandbyOnly bool
+	// dropIndex is 0 unless the group waits for the standby site to store that it has dropped isStandbyOnly; see standby.go.
+	dropIndex uint64
+	// forcedVersion is GroupRecord.forced_version; see recovery.go.
+	forcedVersion uint64
 	// modeSetAt is when the group was created or changed its mode, or zero if that was in an earlier term.
 	modeSetAt time.Time
 	// states starts with the elements that are parallel to shards. The vacated shards follow.
@@ -76,6 +86,8 @@ type group struct {
 	savedMemberCount uint32
 	// keepAlives has the last confirmation of each member that names itself in them, for the duration of a lease.
 	keepAlives map[string]time.Time
+	// runHashes has the run of each member's last heartbeat; see departure.go.
+	runHashes map[string]uint64
 	// endedProcesses has the time at which each process left or was replaced, so that a delayed heartbeat gets it no lease.
 	endedProcesses map[uint64]time.Time
 	// lastRenewedMember is nil before the first heartbeat of this term. It may have left.
@@ -85,9 +97,12 @@ type group struct {
 // newGroup copies record, and accounts for its cursors in quota.
 func newGroup(record *peerpb.GroupRecord, quota *quota) *group {
 	contactAt := time.UnixMilli(record.ContactUnixMs)
-	g := &group{id: getRecordID(record), mode: record.Mode, stateByShard: map[uint32]*shardState{}, quota: quota, credential: record.Credential,
-		contactAt: contactAt, savedContactAt: contactAt, savedMemberCount: record.MemberCount,
-		keepAlives: map[string]time.Time{}, endedProcesses: map[uint64]time.Time{}}
+	g := &group{id: getRecordID(record), mode: record.Mode, isStandbyOnly: record.IsStandbyOnly, stateByShard: map[uint32]*shardState{}, quota: quota, credential: record.Credential,
+		contactAt: contactAt, savedContactAt: contactAt, savedMemberCount: record.MemberCount, forcedVersion: record.ForcedVersion,
+		keepAlives: map[string]time.Time{}, runHashes: map[string]uint64{}, endedProcesses: map[uint64]time.Time{}}
+	if record.AwaitsStandby {
+		g.dropIndex = unknownIndex
+	}
 	var shards []uint32
 	for _, shard := range record.Shards {
 		if !shard.IsVacated {
@@ -138,14 +153,19 @@ func (g *group) addVacatedShards(prefixes [][]byte, formerShardCounts []uint32) 
 
 func (g *group) markUnsaved(state *shardState) { state.isUnsaved, g.hasUnsavedShards = true, true }
 
+func (g *group) hasMode(heartbeat *rootdiffv1.GroupHeartbeat) bool {
+	return getMode(heartbeat) == g.mode && heartbeat.IsStandbyOnly == g.isStandbyOnly
+}
+
 // adoptMode refuses a member whose mode differs from that of another member, or of a holder that may still apply a batch.
-func (g *group) adoptMode(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) error {
+func (g *group) adoptMode(heartbeat *rootdiffv1.GroupHeartbeat, recoveryGenerations map[uint32]uint64, now time.Time) error {
 	mode := getMode(heartbeat)
-	if mode == g.mode {
-		return nil
+	if err := g.checkStoredCursors(heartbeat, recoveryGenerations); err != nil || g.hasMode(heartbeat) {
+		return err
 	}
 	refuse := func(code apierror.Code, advice string) error {
-		return apierror.New(code, "all members of group %q must agree: expected %s, actual %s; %s", g.id.Name, describeMode(g.mode), describeMode(mode), advice)
+		return apierror.New(code, "all members of group %q must agree: expected %s, actual %s; %s", g.id.Name,
+			describeMode(g.mode, g.isStandbyOnly), describeMode(mode, heartbeat.IsStandbyOnly), advice)
 	}
 	for id := range g.members {
 		if id != heartbeat.Member && g.isLive(id, now) {
@@ -160,8 +180,12 @@ func (g *group) adoptMode(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) e
 			return refuse(apierror.ConditionFailed, "if the other members have stopped, run: "+wire.FormatRemovalCommand(g.id.Name, state.Holder))
 		}
 	}
+	if err := g.checkHoldersAreKnown(); err != nil && mode != modeExclusive {
+		return err
+	}
 	g.releaseLeases(heartbeat.Member, now)
-	g.membership, g.mode, g.modeSetAt = newMembership(g.shards), mode, now
+	g.recordOptionChange(heartbeat.IsStandbyOnly)
+	g.membership, g.mode, g.isStandbyOnly, g.modeSetAt = newMembership(g.shards), mode, heartbeat.IsStandbyOnly, now
 	for _, state := range g.states {
 		g.markUnsaved(state)
 	}
@@ -198,7 +222,7 @@ func (g *group) countMembers(now time.Time) (memberCount uint32) {
 func (g *group) takeChange(includesAll bool, now time.Time) *peerpb.GroupChange {
 	record := &peerpb.GroupRecord{
 		Name: g.id.Name, Instance: g.id.Instance, Credential: g.credential, Mode: g.mode, ContactUnixMs: g.contactAt.UnixMilli(),
-		MemberCount: g.countMembers(now),
+		MemberCount: g.countMembers(now), IsStandbyOnly: g.isStandbyOnly, AwaitsStandby: g.dropIndex != 0, ForcedVersion: g.forcedVersion,
 	}
 	for _, state := range g.states {
 		if includesAll || state.isUnsaved {

@@ -47,6 +47,7 @@ func (g *group) setLeaseState(state *shardState, next peerpb.LeaseState, now tim
 	switch next {
 	case leaseFree:
 		state.Holder, state.ProcessId, state.AnswerCount, state.FinalBatchNumber = "", 0, 0, 0
+		state.RunHash, state.HasOtherRun = 0, false
 	case leaseActive:
 		// The time keeps the IDs of a group apart from those of a removed one with the same name.
 		state.LeaseId, state.CursorBatchNumber, state.ConfirmedBatchNumber = max(state.LeaseId+1, uint64(now.UnixMicro())), 0, 0
@@ -61,6 +62,7 @@ func (g *group) setLeaseState(state *shardState, next peerpb.LeaseState, now tim
 func (g *group) startLease(state *shardState, heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
 	g.setLeaseState(state, leaseActive, now)
 	state.Holder, state.ProcessId, state.AnswerCount = heartbeat.Member, heartbeat.ProcessId, heartbeat.AnswerCount
+	state.RunHash = hashRunID(heartbeat.RunId)
 }
 
 type leaseKey struct {
@@ -100,6 +102,8 @@ func (g *group) admitProcess(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 	_, hasEnded := g.endedProcesses[heartbeat.ProcessId]
 	otherIDs := slices.DeleteFunc(g.listProcessIDs(heartbeat.Member), func(id uint64) bool { return id == heartbeat.ProcessId })
 	switch {
+	case !hasEnded && len(otherIDs) > 0 && g.hasLostGrant(heartbeat):
+		g.replaceProcess(heartbeat, now)
 	case hasEnded || len(otherIDs) > 0 && (heartbeat.AnswerCount > 0 || heartbeat.IsLast):
 		return apierror.New(apierror.ConditionFailed, "member %q of group %q has left, or another process has joined with that ID", heartbeat.Member, g.id.Name)
 	case len(otherIDs) == 0:
@@ -108,19 +112,40 @@ func (g *group) admitProcess(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 	default:
 		g.replaceProcess(heartbeat, now)
 	}
+	g.recordHolder(heartbeat, now)
 	return nil
+}
+
+// hasLostGrant reports whether the process of heartbeat has a later lease than any that is recorded for its member ID, and no other process
+// with that ID has reached this coordinator. It has then replaced the recorded process, and a recovery of the metadata group has lost that entry.
+func (g *group) hasLostGrant(heartbeat *rootdiffv1.GroupHeartbeat) bool {
+	if known := g.members[heartbeat.Member]; known != nil && known.processID != 0 {
+		return false
+	}
+	return slices.ContainsFunc(heartbeat.Leases, func(lease *rootdiffv1.HeldLease) bool {
+		state := g.stateByShard[lease.Shard]
+		return state != nil && lease.Id > state.LeaseId && !slices.ContainsFunc(g.states, func(other *shardState) bool {
+			return other.Holder == heartbeat.Member && other.LeaseId >= lease.Id
+		})
+	})
 }
 
 func (g *group) replaceProcess(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) {
 	var inherited []*shardState
-	if g.mode == modeExclusive && heartbeat.DefersConfirmation {
-		// A late snapshot of a vacated shard is empty, like every other.
-		inherited = slices.DeleteFunc(slices.Clone(g.states[:len(g.shards)]), func(state *shardState) bool { return state.Holder != heartbeat.Member })
+	if g.mode == modeExclusive {
+		// A late snapshot of a vacated shard is empty, like every other. While a shard cannot be granted, only its inheritance records the replacement.
+		inherited = slices.DeleteFunc(slices.Clone(g.states[:len(g.shards)]), func(state *shardState) bool {
+			return state.Holder != heartbeat.Member || !heartbeat.DefersConfirmation && !state.hasUnknownHolder()
+		})
+	}
+	hasOtherRun := make([]bool, len(inherited))
+	for index, state := range inherited {
+		hasOtherRun[index] = state.HasOtherRun || state.RunHash != hashRunID(heartbeat.RunId)
 	}
 	g.releaseLeases(heartbeat.Member, now)
-	for _, state := range inherited {
+	for index, state := range inherited {
 		g.startLease(state, heartbeat, now)
-		state.IsInherited = true
+		state.IsInherited, state.HasOtherRun = true, hasOtherRun[index]
 	}
 }
 
@@ -165,13 +190,20 @@ func (g *group) recordEndedLeases(heartbeat *rootdiffv1.GroupHeartbeat, held hel
 			continue
 		}
 		lease := held.findLease(state)
+		if state.MayExceedStandby && lease.GetIsCaughtUp() {
+			state.MayExceedStandby = false
+			g.markUnsaved(state)
+		}
 		finalBatchNumber := lease.GetDeliveredPosition()
 		switch {
 		case !state.IsInherited:
+		case state.hasUnknownHolder() && !heartbeat.IsLast:
+			// The grant is withheld, so the process has not missed it.
+			state.AnswerCount = max(state.AnswerCount, heartbeat.AnswerCount+1)
 		case finalBatchNumber > 0 || lease.GetIsCaughtUp():
-			state.IsInherited = false
+			state.IsInherited, state.HasOtherRun = false, state.HasOtherRun && finalBatchNumber > 0
 			g.markUnsaved(state)
-		default:
+		case heartbeat.DefersConfirmation:
 			finalBatchNumber = 1 // Any confirmation covers the earlier leases.
 		}
 		// With the answer count of the grant, the process may still get that answer.
@@ -187,7 +219,7 @@ func (g *group) recordEndedLeases(heartbeat *rootdiffv1.GroupHeartbeat, held hel
 	}
 }
 
-// isBlocked reports whether a shard waits for a member that has stopped renewing its membership.
+// isBlocked reports whether a shard waits for a recorded holder that has stopped renewing its membership.
 func (g *group) isBlocked(state *shardState, now time.Time) bool {
 	return g.mode == modeExclusive && state.LeaseState != leaseFree && !g.isLive(state.Holder, now) && !failpoint.IsActive("group_takes_over_exclusive_lease")
 }
@@ -210,6 +242,9 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 	held := indexLeases(heartbeat)
 	for _, index := range indexes {
 		state := g.states[index]
+		if state.hasUnknownHolder() {
+			continue
+		}
 		if !state.isActiveFor(heartbeat) {
 			if state.LeaseState != leaseFree {
 				if g.mode == modeExclusive && !failpoint.IsActive("group_takes_over_exclusive_lease") {
@@ -251,6 +286,9 @@ func (g *group) listBlockingMembers(maxCount int, now time.Time) (blockers []*ro
 	for _, state := range g.states {
 		if g.isOverdue(state, now) {
 			shardsByHolder[state.Holder] = append(shardsByHolder[state.Holder], state.Shard)
+		}
+		if state.hasUnknownHolder() {
+			shardsByHolder[wire.UnknownMemberID] = append(shardsByHolder[wire.UnknownMemberID], state.Shard)
 		}
 	}
 	for index, id := range slices.Sorted(maps.Keys(shardsByHolder)) {

@@ -25,10 +25,10 @@ func TestShardWaitsForASilentMember(t *testing.T) {
 			require.Empty(h, h.startProcess("third", false).shards)
 			require.Len(h, h.getStatus().BlockingMembers, 1)
 			require.NoError(h, h.confirm(receipt))
-			require.NoError(h, (&delayingNode{h: h, answerCount: 2}).leaveGroup("third"))
+			require.NoError(h, h.sendDeparture("third", "third"))
 		},
 		"leaving confirmation": func(h *harness, _ *process, _ string) {
-			require.NoError(h, (&delayingNode{h: h, answerCount: 2}).leaveGroup("silent"))
+			require.NoError(h, h.sendDeparture("silent", "silent"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

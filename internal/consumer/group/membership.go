@@ -20,8 +20,8 @@ const (
 )
 
 type member struct {
-	joinIndex uint64
-	renewedAt time.Time
+	joinIndex           uint64
+	joinedAt, renewedAt time.Time
 	// mustConfirm is false if the member can be current without ever confirming a cursor.
 	mustConfirm bool
 	// processID is that of the last heartbeat with stored cursors, or 0.
@@ -29,6 +29,9 @@ type member struct {
 	// isStalled is true in modeExclusive if the member would have lost its shards in any other mode.
 	isStalled bool
 }
+
+// isEstablished reports whether the member has sent heartbeats for the duration of a lease.
+func (m *member) isEstablished() bool { return m.renewedAt.Sub(m.joinedAt) >= wire.GroupLeaseDuration }
 
 // placement says which member has one shard. It moves from owner to target only once the owner has released it or
 // has expired, so two members that follow the protocol in time never read it together.
@@ -55,9 +58,11 @@ type membership struct {
 	waitUntil time.Time
 	// joinedAt is the latest join, and unreadSince the first plan that found no shard being read, or zero.
 	joinedAt, unreadSince time.Time
+	// crashedAt is the latest expiry of a member that was not established, or zero.
+	crashedAt time.Time
 	// earliestExpiry is the first end of a lease that covers a shard, as of the last plan.
 	earliestExpiry time.Time
-	// isUnbalanced is true from a change of the members until the next plan.
+	// isUnbalanced is true from a change of the members until a plan has included all of them.
 	isUnbalanced bool
 }
 
@@ -95,7 +100,7 @@ func (m *membership) renewMember(id string, heldShards []uint32, leaseStart, now
 	renewed := m.members[id]
 	if renewed == nil {
 		m.joinCount++
-		renewed = &member{joinIndex: m.joinCount}
+		renewed = &member{joinIndex: m.joinCount, joinedAt: now}
 		m.members[id], m.isUnbalanced, m.joinedAt = renewed, true, now
 	}
 	renewed.renewedAt, m.renewedAt = leaseStart, now
@@ -139,8 +144,21 @@ func (m *membership) expireMembers(now time.Time) {
 	for id, candidate := range m.members {
 		if now.Sub(candidate.renewedAt) >= wire.GroupLeaseDuration && !failpoint.IsActive("group_lease_never_expires") {
 			m.removeMember(id)
+			if !candidate.isEstablished() {
+				m.crashedAt = now
+			}
 		}
 	}
+}
+
+// listEligibleMembers leaves out the members that may be further runs of a crash loop, unless there is no other.
+// Each run would otherwise get the shards of the former ones, and keep them unread until its own expiry.
+func (m *membership) listEligibleMembers(now time.Time) []*member {
+	members := slices.Collect(maps.Values(m.members))
+	if now.Sub(m.crashedAt) >= recoveryDuration || !slices.ContainsFunc(members, (*member).isEstablished) {
+		return members
+	}
+	return slices.DeleteFunc(members, func(candidate *member) bool { return !candidate.isEstablished() })
 }
 
 // planTargets expires members and rebalances, unless the group is waiting for members.
@@ -159,9 +177,11 @@ func (m *membership) planTargets(now time.Time) {
 		return
 	}
 	if m.isUnbalanced && len(m.members) > 0 {
-		m.balanceTargets()
+		eligible := m.listEligibleMembers(now)
+		m.balanceTargets(eligible)
+		m.isUnbalanced = len(eligible) < len(m.members)
 	}
-	m.isUnbalanced, m.earliestExpiry = false, now.Add(wire.GroupLeaseDuration)
+	m.earliestExpiry = now.Add(wire.GroupLeaseDuration)
 	for _, p := range m.placements {
 		if p.owner != nil && p.owner.renewedAt.Add(wire.GroupLeaseDuration).Before(m.earliestExpiry) {
 			m.earliestExpiry = p.owner.renewedAt.Add(wire.GroupLeaseDuration)
@@ -194,17 +214,20 @@ func (m *membership) getNextHeartbeatMs(now time.Time) uint32 {
 	return 0
 }
 
-// balanceTargets makes the members' shard counts differ by at most 1, and changes the fewest targets that do so.
-func (m *membership) balanceTargets() {
+// balanceTargets makes the shard counts of eligible differ by at most 1, and changes the fewest targets that do so.
+// Any other member keeps the shards that it owns, and gains none.
+func (m *membership) balanceTargets(eligible []*member) {
 	targetCounts := make(map[*member]int, len(m.members))
 	var included []*placement
 	for index := range m.placements {
-		if p := &m.placements[index]; !p.isExcluded {
+		if p := &m.placements[index]; p.owner != nil && len(eligible) < len(m.members) && !p.owner.isEstablished() {
+			p.target = p.owner
+		} else if !p.isExcluded {
 			included = append(included, p)
 			targetCounts[p.target]++
 		}
 	}
-	ranked := slices.SortedFunc(maps.Values(m.members), func(a, b *member) int {
+	ranked := slices.SortedFunc(slices.Values(eligible), func(a, b *member) int {
 		return cmp.Or(cmp.Compare(targetCounts[b], targetCounts[a]), cmp.Compare(a.joinIndex, b.joinIndex))
 	})
 	vacancies := make(map[*member]int, len(ranked))

@@ -2,6 +2,7 @@ package group
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -43,10 +44,13 @@ type model struct {
 	random   *rand.Rand
 	isFenced bool
 	// reopens lets a consumer outlive its process, with its queue.
-	reopens   bool
-	states    [modelShardCount][]modelState // By generation.
-	processes []*modelProcess
-	delayed   []*rootdiffv1.GroupHeartbeat
+	reopens bool
+	// recovers lets the metadata go back to survivingTable, which is nil until the group has a record.
+	recovers       bool
+	survivingTable Table
+	states         [modelShardCount][]modelState // By generation.
+	processes      []*modelProcess
+	delayed        []*rootdiffv1.GroupHeartbeat
 	// The sink ignores versions unless isFenced.
 	sink     [modelShardCount]modelState
 	versions [modelShardCount][modelKeyCount]uint64
@@ -164,6 +168,12 @@ func (m *model) runStep() {
 	case action < 20:
 		m.now = m.now.Add(time.Duration(m.random.IntN(400)) * time.Millisecond)
 		m.saveChanges(true)
+	case action < 21 && m.recovers && len(m.table) > 0:
+		if m.survivingTable != nil && m.random.IntN(2) == 0 {
+			m.delayed = nil // No request outlasts a recovery.
+			m.recoverMetadata(m.survivingTable)
+		}
+		m.survivingTable = maps.Clone(m.table)
 	case action < 21:
 		m.replaceCoordinator()
 	case action < 23 && len(m.delayed) > 0:
@@ -207,7 +217,7 @@ func (m *model) reopenProcess(member string) {
 
 func (m *model) declareStopped(member string, restarts bool) {
 	for _, p := range m.processes {
-		if p.member == member {
+		if p.member == member || member == wire.UnknownMemberID && p.member != "last" {
 			m.stopProcess(p)
 		}
 	}
@@ -242,11 +252,11 @@ func (m *model) finish() {
 }
 
 func TestCopyEndsEqualToTheRoot(t *testing.T) {
-	for _, name := range []string{"exclusive", "fenced", "reopened"} {
+	for _, name := range []string{"exclusive", "fenced", "reopened", "recovered"} {
 		for seed := range uint64(600) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				m := &model{harness: newHarness(t, modelShardCount), random: rand.New(rand.NewPCG(seed, 0)), isFenced: name == "fenced",
-					reopens: name == "reopened"}
+					reopens: name == "reopened" || name == "recovered", recovers: name == "recovered"}
 				for shard := range m.states {
 					m.states[shard] = []modelState{{}, {1, 2}}
 				}

@@ -24,14 +24,14 @@ func listRecords(coordinator *Coordinator, now time.Time) []*peerpb.GroupRecord 
 
 func TestCredentialGetsHalfOfTheGroups(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	coordinator := NewCoordinator(nil, now)
+	coordinator := NewCoordinator(nil, 0, now)
 	createGroup := func(name, credential string) error {
 		return coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{{Group: name, Member: "a", Credential: credential}}, newTopology(1), now)[0].Err
 	}
 	for index := range maxGroupCount / 2 {
 		require.NoError(t, createGroup(fmt.Sprint(index), "dock"))
 	}
-	coordinator = NewCoordinator(listRecords(coordinator, now), now)
+	coordinator = NewCoordinator(listRecords(coordinator, now), 0, now)
 	require.ErrorIs(t, createGroup("next", "dock"), apierror.TooLarge)
 	require.NoError(t, createGroup("billing", "billing"))
 	coordinator.RemoveGroup(ID{"0", wire.GroupInstancePrefix})
@@ -40,7 +40,7 @@ func TestCredentialGetsHalfOfTheGroups(t *testing.T) {
 
 func TestLastKeysOfAllGroupsAreBounded(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	coordinator := NewCoordinator(nil, now)
+	coordinator := NewCoordinator(nil, 0, now)
 	var cursors []string
 	for shard := range uint32(shardCount) {
 		cursors = append(cursors, string((&client.CursorInfo{Shard: shard, LastKey: bytes.Repeat([]byte("k"), wire.MaxKeyBytes)}).GetCursor()))

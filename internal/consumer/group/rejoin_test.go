@@ -1,14 +1,13 @@
 package group
 
 import (
-	"errors"
+	"maps"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // newStream returns a process whose consumer may outlive it.
@@ -70,51 +69,6 @@ func TestReopenedStreamThatEndsBeforeItsFirstBatchFreesNoShard(t *testing.T) {
 	require.Len(t, other.shards, 2)
 }
 
-// delayingNode answers answerCount calls, and keeps the requests of the later ones.
-type delayingNode struct {
-	h           *harness
-	answerCount int
-	delayed     []*rootdiffv1.GroupHeartbeat
-}
-
-func (n *delayingNode) GetTopology() *rootdiffv1.Topology { return n.h.topology }
-
-func (n *delayingNode) CallCoordinator(request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
-	if n.answerCount == 0 {
-		n.delayed = append(n.delayed, request.Heartbeats...)
-		return nil, errors.New("timeout")
-	}
-	n.answerCount--
-	result := n.h.sendRequest(request.Heartbeats[0])
-	return &peerpb.GroupAssignments{Results: []*peerpb.GroupResult{{Assignment: result.Assignment}}}, result.Err
-}
-
-func (n *delayingNode) leaveGroup(member string) error {
-	ctx := auth.WithPrincipal(n.h.Context(), auth.Unrestricted)
-	_, err := NewForwarder(n).ConfirmCursors(ctx, &rootdiffv1.ConfirmCursorsRequest{Group: groupName, Member: member, IsLeaving: true})
-	return err
-}
-
-func TestDelayedDepartureReleasesNoLeaseOfALaterProcess(t *testing.T) {
-	for answerCount := range 3 {
-		h := newHarness(t, 1)
-		h.startProcess("a", false).deliverBatch(0, 5)
-		node := &delayingNode{h: h, answerCount: answerCount}
-		if err := node.leaveGroup("a"); err == nil {
-			require.Equal(t, leaseFree, h.getCommittedShard(0).LeaseState)
-		} else {
-			require.NotEmpty(t, node.delayed, err)
-		}
-		restarted, other := h.startProcess("a", false), h.newProcess("b", false)
-		restarted.deliverBatch(0, 5)
-		for _, request := range node.delayed {
-			h.sendRequest(request)
-		}
-		h.runProcesses(recoveryDuration, other, restarted)
-		require.Empty(t, other.shards)
-	}
-}
-
 func TestRemovalSkipsTheGroupsInWhichTheMemberRuns(t *testing.T) {
 	h := newHarness(t, 1)
 	h.startProcess("a", false)
@@ -133,4 +87,66 @@ func TestFencedSinkGetsTheVacatedShardsWithoutAllowResnapshot(t *testing.T) {
 	h := newHarness(t, 1)
 	h.topology.FormerShardCounts = []uint32{3}
 	require.Equal(t, []uint32{0, 1, 2}, h.startProcess("a", true).shards)
+}
+
+// restartInLostInterval returns two processes of one member. The metadata group has lost the entry in which the second replaced the first.
+func restartInLostInterval(t *testing.T, isFenced bool) (h *harness, first, second *process) {
+	h = newHarness(t, 2)
+	first = h.startProcess("a", isFenced)
+	survivingTable := maps.Clone(h.table)
+	second = h.startProcess("a", isFenced)
+	require.Len(t, second.shards, 2)
+	h.recoverMetadata(survivingTable)
+	return h, first, second
+}
+
+func TestMemberContinuesAfterARecoveryHasLostItsRestart(t *testing.T) {
+	for _, isFenced := range []bool{false, true} {
+		h, first, second := restartInLostInterval(t, isFenced)
+		h.runProcesses(2*recoveryDuration, second)
+		require.Equal(t, []uint32{0, 1}, second.shards)
+		require.Equal(t, second.id, h.getCommittedShard(0).ProcessId)
+		require.ErrorContains(t, first.renew(), "another process has joined")
+		h.replaceCoordinator()
+		require.ErrorContains(t, first.renew(), "another process has joined")
+	}
+}
+
+func TestLostRestartDoesNotReplaceALaterProcess(t *testing.T) {
+	for _, hasFailover := range []bool{false, true} {
+		h, _, second := restartInLostInterval(t, false)
+		third := h.startProcess("a", false)
+		if hasFailover {
+			h.replaceCoordinator()
+		}
+		require.ErrorContains(t, second.renew(), "another process has joined")
+		h.runProcesses(2*recoveryDuration, third)
+		require.Empty(t, third.shards, "the lost interval may have passed the shards to another member")
+		require.NoError(t, h.removeMember(wire.UnknownMemberID))
+		require.NoError(t, third.renew())
+		require.Equal(t, []uint32{0, 1}, third.shards)
+	}
+}
+
+// The restarted process may be in a handler when the coordinator learns of it.
+func TestLostRestartKeepsItsShardsUntilItsHandlerReturns(t *testing.T) {
+	for _, defersConfirmation := range []bool{false, true} {
+		h, _, second := restartInLostInterval(t, false)
+		second.defersConfirmation = defersConfirmation
+		other := h.newProcess("b", false)
+		require.NoError(t, other.renew())
+		for range 2 {
+			heartbeat := second.buildHeartbeat()
+			result := h.sendRequest(heartbeat)
+			require.NoError(t, result.Err)
+			second.adoptAnswer(heartbeat, result.Assignment)
+		}
+		h.runProcesses(3*recoveryDuration, other)
+		require.Empty(t, other.shards, "defersConfirmation=%t", defersConfirmation)
+		if !defersConfirmation {
+			h.runProcesses(2*recoveryDuration, second, other)
+			require.ElementsMatch(t, []uint32{0, 1}, append(other.shards, second.shards...))
+			require.Len(t, other.shards, 1)
+		}
+	}
 }

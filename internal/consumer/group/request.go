@@ -45,13 +45,14 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		return nil, apierror.New(apierror.InvalidArgument, "group name and member have %d and %d bytes, expected UTF-8 of 1 to %d bytes",
 			len(name), len(member), wire.MaxConsumerNameBytes)
 	}
-	if err := wire.ValidatePrefixes(heartbeat.Prefixes); err != nil {
+	if err := cmp.Or(wire.ValidatePrefixes(heartbeat.Prefixes), wire.ValidateConsumerName("run ID", heartbeat.RunId)); err != nil {
 		return nil, err
 	}
 	valid := &rootdiffv1.GroupHeartbeat{
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
 		IsConfirmationOptional: heartbeat.IsConfirmationOptional, IsStalled: heartbeat.IsStalled, ReplacedProcessId: heartbeat.ReplacedProcessId,
+		IsStandbyOnly: heartbeat.IsStandbyOnly, RunId: strings.Clone(heartbeat.RunId),
 	}
 	if heartbeat.StoresCursors {
 		if heartbeat.ProcessId == 0 {

@@ -59,7 +59,7 @@ func (g *group) checkSeek(cursors map[uint32]client.CursorInfo, now time.Time) e
 				wire.FormatRemovalCommand(g.id.Name, state.Holder))
 		}
 	}
-	return nil
+	return g.checkHoldersAreKnown()
 }
 
 // moveCursors follows checkSeek.

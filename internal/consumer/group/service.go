@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	maxEntryBytes = 2 << 20
 	// maxProblemCount bounds the blocking members that the status of the cluster names.
 	maxProblemCount = 16
+	// removalTimeout bounds the wait of a removal for the standby site.
+	removalTimeout = 5 * time.Second
 )
 
 // Service replicates the decisions of a Coordinator during one term of metadata leadership. It is safe for concurrent use.
@@ -46,7 +49,7 @@ func NewService(term context.Context, leader metadata.Leader, listCommitted func
 		newestUnixMs = max(newestUnixMs, record.ContactUnixMs)
 	}
 	clock := metadata.NewClock(newestUnixMs, time.Now())
-	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: NewCoordinator(records, clock.GetOrigin())}
+	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: NewCoordinator(records, leader.GetState().GetForcedVersion(), clock.GetOrigin())}
 }
 
 // runLocked passes action the time of the term.
@@ -59,9 +62,12 @@ func (s *Service) runLocked(action func(now time.Time)) {
 // CoordinateGroups answers the heartbeats that a Forwarder has collected.
 func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHeartbeats) (*peerpb.GroupAssignments, error) {
 	state := s.leader.GetState()
-	topology := &rootdiffv1.Topology{ShardCount: state.Config.ShardCount, FormerShardCounts: state.FormerShardCounts}
+	topology := &rootdiffv1.Topology{ShardCount: state.Config.ShardCount, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: metadata.ListRecoveryGenerations(state)}
 	var results []Result
-	s.runLocked(func(now time.Time) { results = s.coordinator.ApplyHeartbeats(request.Heartbeats, topology, now) })
+	s.runLocked(func(now time.Time) {
+		s.coordinator.standbyIndex = s.leader.GetStandbyIndex()
+		results = s.coordinator.ApplyHeartbeats(request.Heartbeats, topology, now)
+	})
 	if slices.ContainsFunc(results, func(result Result) bool { return result.NeedsQuorum }) {
 		if err := s.commitAnswers(ctx); err != nil {
 			return nil, err
@@ -106,6 +112,8 @@ func (s *Service) saveChanges(isPeriodic bool) (hasCommitted bool, _ error) {
 		}
 		hasCommitted = true
 	}
+	appliedIndex := s.leader.GetAppliedIndex()
+	s.runLocked(func(time.Time) { s.coordinator.recordDropIndexes(appliedIndex) })
 	return hasCommitted, nil
 }
 
@@ -170,11 +178,23 @@ func (s *Service) ListSlots() (slots []Slot) {
 // RemoveGroups forgets the groups among consumers, with their cursors.
 func (s *Service) RemoveGroups(ctx context.Context, consumers []*rootdiffv1.ConsumerStatus) error {
 	s.runLocked(func(time.Time) {
+		s.coordinator.standbyIndex = s.leader.GetStandbyIndex()
 		for _, consumer := range consumers {
 			s.coordinator.RemoveGroup(ID{consumer.Name, consumer.Instance})
 		}
 	})
-	return s.commitAnswers(ctx)
+	for deadline := time.Now().Add(removalTimeout); ; {
+		var refusal error
+		s.runLocked(func(time.Time) {
+			s.coordinator.standbyIndex = s.leader.GetStandbyIndex()
+			for _, consumer := range consumers {
+				refusal = cmp.Or(refusal, s.coordinator.finishRemoval(ID{consumer.Name, consumer.Instance}))
+			}
+		})
+		if err := s.commitAnswers(ctx); err != nil || refusal == nil || time.Now().After(deadline) || !wait.Sleep(ctx, batchWindow) {
+			return cmp.Or(err, refusal)
+		}
+	}
 }
 
 // RemoveMember serves a request that names a member. It waits for the membership of one that has just stopped to expire.

@@ -35,12 +35,13 @@ func buildReceipt(lease *rootdiffv1.ShardLease, batchNumber, generation uint64) 
 // harness has one group, and replicates what a Service would.
 type harness struct {
 	*testing.T
-	now          time.Time
-	topology     *rootdiffv1.Topology
-	coordinator  *Coordinator
-	table        Table
-	processCount uint64
-	entryCount   int
+	now           time.Time
+	topology      *rootdiffv1.Topology
+	coordinator   *Coordinator
+	table         Table
+	processCount  uint64
+	entryCount    int
+	forcedVersion uint64
 }
 
 func newHarness(t *testing.T, shardCount uint32) *harness {
@@ -49,7 +50,23 @@ func newHarness(t *testing.T, shardCount uint32) *harness {
 	return h
 }
 
-func (h *harness) replaceCoordinator() { h.coordinator = NewCoordinator(h.table.ListRecords(), h.now) }
+func (h *harness) replaceCoordinator() {
+	h.coordinator = NewCoordinator(h.table.ListRecords(), h.forcedVersion, h.now)
+}
+
+// recoverMetadata continues from survivingTable, which is a clone of an earlier h.table.
+func (h *harness) recoverMetadata(survivingTable Table) {
+	h.now = h.now.Add(time.Second)
+	h.table, h.forcedVersion = survivingTable, uint64(h.now.UnixMicro())
+	h.replaceCoordinator()
+}
+
+// removeMember returns the refusal of the command.
+func (h *harness) removeMember(id string) error {
+	_, err := h.coordinator.RemoveMember(groupName, nil, id, h.now)
+	h.saveChanges(false)
+	return err
+}
 
 func (h *harness) saveChanges(isPeriodic bool) {
 	if changes := h.coordinator.TakeChanges(isPeriodic, h.now); len(changes) > 0 {
@@ -89,9 +106,10 @@ func (h *harness) getCommittedShard(index int) *peerpb.GroupShard {
 // process is one run of a member with stored cursors and deferred confirmation.
 type process struct {
 	h                  *harness
-	member             string
+	member, runID      string
 	id, answerCount    uint64
 	isFenced           bool
+	isStandbyOnly      bool
 	replacedID         uint64
 	isStalled          bool
 	defersConfirmation bool
@@ -102,7 +120,7 @@ type process struct {
 
 func (h *harness) newProcess(member string, isFenced bool) *process {
 	h.processCount++
-	return &process{h: h, member: member, id: h.processCount, isFenced: isFenced}
+	return &process{h: h, member: member, runID: member, id: h.processCount, isFenced: isFenced}
 }
 
 // startProcess returns once the process has run for longer than any wait that a clock ends.
@@ -122,8 +140,8 @@ func (h *harness) runProcesses(duration time.Duration, processes ...*process) {
 }
 
 func (p *process) buildHeartbeat() *rootdiffv1.GroupHeartbeat {
-	heartbeat := &rootdiffv1.GroupHeartbeat{Member: p.member, StoresCursors: true, HasFencedSink: p.isFenced, ProcessId: p.id, AnswerCount: p.answerCount,
-		IsStalled: p.isStalled, ReplacedProcessId: p.replacedID, DefersConfirmation: p.defersConfirmation}
+	heartbeat := &rootdiffv1.GroupHeartbeat{Member: p.member, RunId: p.runID, StoresCursors: true, HasFencedSink: p.isFenced, ProcessId: p.id, AnswerCount: p.answerCount,
+		IsStalled: p.isStalled, ReplacedProcessId: p.replacedID, DefersConfirmation: p.defersConfirmation, IsStandbyOnly: p.isStandbyOnly}
 	p.leases.AddToHeartbeat(heartbeat, true)
 	for _, lease := range heartbeat.Leases {
 		if !lease.IsEnded {

@@ -17,6 +17,10 @@ type Leader interface {
 	Propose(ctx context.Context, entry *peerpb.MetadataEntry) error
 	// ConfirmLeadership returns nil if the term lasted until after the call began.
 	ConfirmLeadership(ctx context.Context) error
+	// GetAppliedIndex returns the index of the newest entry that this node has applied.
+	GetAppliedIndex() uint64
+	// GetStandbyIndex returns the index of the newest entry that is stored in two sites, or math.MaxUint64 without a standby site.
+	GetStandbyIndex() uint64
 	// ListNodeReports returns the latest report of each live node, by node ID.
 	ListNodeReports() map[uint32]*peerpb.NodeReport
 }

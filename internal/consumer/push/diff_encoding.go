@@ -1,11 +1,31 @@
 package push
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
+	"math"
+	"net"
+	"slices"
 
+	"google.golang.org/grpc/peer"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
+
+// getMinCompressedBytes returns the size from which the pushes of the stream with context ctx are compressed. That takes 2 µs per
+// write and more than halves the traffic, so it gains nothing within a host; see journal/push-overload.md.
+func getMinCompressedBytes(ctx context.Context) int {
+	if sender, found := peer.FromContext(ctx); found {
+		local, _ := sender.LocalAddr.(*net.TCPAddr)
+		if remote, _ := sender.Addr.(*net.TCPAddr); local != nil && remote != nil && !remote.IP.IsLoopback() && !remote.IP.Equal(local.IP) {
+			return 4 << 10
+		}
+	}
+	return failpoint.SelectLimit(math.MaxInt, 64)
+}
 
 // diffEncoding packs the changes of one diff once for each detail that a subscription needs.
 type diffEncoding struct {
@@ -18,6 +38,8 @@ type packedChanges struct {
 	data, fingerprints []byte
 	// offsets has the start of each change of the diff, packed or not, and then the end. It is empty before the first use.
 	offsets []packedOffset
+	// compressed is the result of compressData, or empty before its first call.
+	compressed []byte
 }
 
 type packedOffset struct{ data, fingerprints int }
@@ -27,6 +49,7 @@ func (e *diffEncoding) reset(changes []history.LiveChange) {
 	for detail := range e.byDetail {
 		packed := &e.byDetail[detail]
 		packed.data, packed.fingerprints, packed.offsets = packed.data[:0], packed.fingerprints[:0], packed.offsets[:0]
+		packed.compressed = packed.compressed[:0]
 	}
 }
 
@@ -57,24 +80,45 @@ func (p *packedChanges) appendChange(change *history.LiveChange, detail history.
 	p.fingerprints = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(p.fingerprints, change.OldFingerprint), change.Fingerprint)
 }
 
+// compressData returns the compressed form of all data. It is empty after an error, which needs more data than a push may have.
+func (p *packedChanges) compressData() []byte {
+	if len(p.compressed) == 0 {
+		p.compressed, _ = wire.CompressChanges(slices.Grow(p.compressed, wire.GetMaxCompressedBytes(len(p.data))), p.data)
+	}
+	return p.compressed
+}
+
 // selectedChanges is the part of a diff that one subscription gets.
 type selectedChanges struct {
 	packed *packedChanges
+	// ranges are disjoint, and in the order of their keys.
 	ranges []keyRange
 }
 
-// appendPush appends push with the changes. A nil receiver makes it a wire.PushProgress.
-func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push) []byte {
+// isInPackedOrder can be false for a joiner, whose range of a later prefix may have been picked for an earlier joiner.
+func (s *selectedChanges) isInPackedOrder() bool {
+	return slices.IsSortedFunc(s.ranges, func(a, b keyRange) int { return cmp.Compare(a.start, b.start) })
+}
+
+// appendPush appends push with the changes, and returns their size before compression. A nil receiver makes it a wire.PushProgress.
+func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push, minCompressedBytes int) (_ []byte, changeBytes int) {
 	if s == nil {
 		push.Kind = wire.PushProgress
-		return wire.AppendPushHeader(buffer, push, 0)
+		return wire.AppendPushHeader(buffer, push, 0), 0
 	}
-	offsets, changeBytes, fingerprintBytes := s.packed.offsets, 0, 0
+	offsets, fingerprintBytes := s.packed.offsets, 0
 	for _, matched := range s.ranges {
 		changeBytes += offsets[matched.end].data - offsets[matched.start].data
 		fingerprintBytes += offsets[matched.end].fingerprints - offsets[matched.start].fingerprints
 	}
 	push.Kind, push.ChangeCount = wire.PushDiff, uint32(fingerprintBytes/wire.FingerprintBytes)
+	// Only the whole diff is compressed, since that serves all its subscriptions.
+	if changeBytes == len(s.packed.data) && changeBytes >= minCompressedBytes && s.isInPackedOrder() {
+		if compressed := s.packed.compressData(); len(compressed) > 0 {
+			push.IsCompressed = true
+			return append(append(wire.AppendPushHeader(buffer, push, len(compressed)), compressed...), s.packed.fingerprints...), changeBytes
+		}
+	}
 	buffer = wire.AppendPushHeader(buffer, push, changeBytes)
 	for _, matched := range s.ranges {
 		buffer = append(buffer, s.packed.data[offsets[matched.start].data:offsets[matched.end].data]...)
@@ -82,5 +126,5 @@ func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push) []byte {
 	for _, matched := range s.ranges {
 		buffer = append(buffer, s.packed.fingerprints[offsets[matched.start].fingerprints:offsets[matched.end].fingerprints]...)
 	}
-	return buffer
+	return buffer, changeBytes
 }

@@ -7,11 +7,14 @@
 // feed's root at its progress interval. A subscriber gets at most one message per tick.
 //
 // Each message is a heartbeat that bounds the age of the feeds' quorum confirmations, so a consumer needs no doorbells for
-// a pushed shard. A feed whose confirmation is too old removes its members.
+// a pushed shard.
 //
-// Pushes are an optimization of doorbells and pages, which remain the contract. Whatever is unusual removes the member or
-// ends its stream, and the consumer then uses another replica or reads pages: an old root, a long diff, a read error, a
-// stream that is read slowly. So nothing here retries, queues without a bound, or decides that a root has expired.
+// A delay must not cause work. A late feed keeps its members, whose next push is larger, unless another replica is likely
+// to be ahead. The joins of a tick have a budget, and those that wait share a later read.
+//
+// Pushes are an optimization of doorbells and pages, which remain the contract. An old root, a long diff, a read error or a
+// stream that is read slowly removes the member or ends its stream, and the consumer then uses another replica or reads
+// pages. So nothing here queues without a bound, or decides that a root has expired.
 //
 // The commit path only wakes the loop, through doorbell.Slots. A few goroutines share the reads of a tick, and more are
 // added while reads wait, so a stalled disk delays no other feed.

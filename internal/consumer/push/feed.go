@@ -9,12 +9,16 @@ import (
 )
 
 const (
-	// maxConfirmationAge and maxSendDelay add up to less than the shortest retention margin, so a pushed
-	// root stays diffable for the retention period. At that age a replica also refuses pages.
-	maxConfirmationAge = time.Second
-	maxSendDelay       = 500 * time.Millisecond
-	// maxJoinDelay is how long a joiner waits for its first push.
-	maxJoinDelay = maxConfirmationAge
+	// A follower that is maxFollowerDelay behind ends its subscriptions, since the leader is ahead of it. Each of them would have to join
+	// again, and extends that time by moveCost. No replica is ahead of the leader, so its subscriptions wait for maxOwnDelay.
+	maxFollowerDelay = time.Second
+	moveCost         = time.Millisecond
+	maxOwnDelay      = 4 * time.Second
+	// sendAllowance is the part of wire.GetMaxPushAge that is left for sending a push.
+	sendAllowance = 500 * time.Millisecond
+	// maxJoinCost bounds the joins of one tick to about 50 ms of CPU time. The others wait, and so share fewer reads.
+	// A log entry between a joiner's root and the latest one costs as much as entryJoinCost joiners.
+	maxJoinCost, entryJoinCost = 30_000, 4
 )
 
 // feed is the state of one shard.
@@ -32,8 +36,11 @@ type feed struct {
 	publication *doorbell.Publication
 	confirmedAt time.Time
 	slots       SlotChecker
-	// isReading is true from the tick that selects the feed until its read has ended.
-	isReading bool
+	// joinedAt is when the joiners began to wait for their turn, so no later than the request of any.
+	joinedAt time.Time
+	// isReading is true from the tick that selects the feed, at selectedAt, until its read has ended. hasJoinTurn says whether that read admits joiners.
+	isReading, hasJoinTurn bool
+	selectedAt             time.Time
 }
 
 type member struct {
@@ -46,7 +53,7 @@ type member struct {
 type joiner struct {
 	wire.PushShardRequest
 	subscription *subscription
-	deadline     time.Time
+	requestedAt  time.Time
 }
 
 func newFeed(shard uint32) *feed {
@@ -82,29 +89,73 @@ func (f *feed) endMembers(kind wire.PushKind) {
 	}
 }
 
-// endLateSubscriptions ends the members if their confirmation has expired, and each joiner whose deadline has passed.
-func (f *feed) endLateSubscriptions(now time.Time) {
-	if now.Sub(f.confirmedAt) > maxConfirmationAge {
+func (f *feed) endSubscriptions(kind wire.PushKind) {
+	f.endMembers(kind)
+	for s, ended := range f.joiners {
+		f.endSubscription(s, ended.StartNumber, kind)
+	}
+}
+
+// getMaxDelay returns the delay of replica from which the subscriptions are better served by another.
+func (f *feed) getMaxDelay(replica *Replica) time.Duration {
+	if replica.IsLeader {
+		return maxOwnDelay
+	}
+	return min(maxFollowerDelay+time.Duration(len(f.filteredMembers)+len(f.unfilteredMembers)+len(f.joiners))*moveCost, maxOwnDelay)
+}
+
+// getMaxConfirmationAge returns the age up to which a pushed root stays diffable for the retention period.
+func getMaxConfirmationAge(retention time.Duration) time.Duration {
+	return wire.GetMaxPushAge(retention) - sendAllowance
+}
+
+// isConfirmed reports whether the root of replica may be pushed. If not, the subscriptions wait for a later confirmation, or for
+// endLateSubscriptions.
+func (f *feed) isConfirmed(replica *Replica, retention time.Duration) bool {
+	return time.Since(replica.ConfirmedAt) <= min(getMaxConfirmationAge(retention), f.getMaxDelay(replica))
+}
+
+// endLateSubscriptions ends the members and joiners that another replica would serve sooner. A joiner that only waits for its turn
+// stays, since it would wait there too. A delay counts from resumedAt at the earliest: after a stall of this node, its replicas are
+// confirmed again before a consumer could have moved.
+func (f *feed) endLateSubscriptions(replica *Replica, latest *doorbell.Publication, now, resumedAt time.Time, retention time.Duration) {
+	maxDelay := f.getMaxDelay(replica)
+	getDelay := func(since time.Time) time.Duration { return min(now.Sub(since), now.Sub(resumedAt)) }
+	isReplicaLate := getDelay(replica.ConfirmedAt) > maxDelay || f.isReading && getDelay(f.selectedAt) > maxOwnDelay
+	if isReplicaLate || getDelay(f.confirmedAt) > maxDelay {
+		if now.Sub(f.confirmedAt) <= getMaxConfirmationAge(retention) {
+			for s := range f.filteredMembers {
+				f.sendProgress(s) // A join from a recent root is cheap.
+			}
+		}
 		f.endMembers(wire.PushUnavailable)
 	}
-	for s, late := range f.joiners {
-		if now.After(late.deadline) {
-			f.endSubscription(s, late.StartNumber, wire.PushUnavailable)
+	if !isReplicaLate && getDelay(f.joinedAt) <= maxDelay {
+		return
+	}
+	for s, waiting := range f.joiners {
+		if isReplicaLate || getDelay(waiting.requestedAt) > maxDelay && !waiting.isReachedBy(latest) {
+			f.endSubscription(s, waiting.StartNumber, wire.PushUnavailable)
 		}
 	}
 }
 
-// needsRead reports whether a read would serve anybody. latest is nil if the node has lost the replica.
-func (f *feed) needsRead(latest *doorbell.Publication) bool {
-	if f.hasMembers() && latest != f.publication {
-		return true
+// sendProgress tells s the feed's root, if it is a filtered member and that has advanced without a push to it.
+func (f *feed) sendProgress(s *subscription) {
+	if previous, isMember := f.filteredMembers[s]; isMember && previous.sentGeneration != f.publication.Root.Generation {
+		f.sendPush(s, previous, nil)
 	}
+}
+
+// estimateJoinCost returns the cost of admitting the joiners that latest has reached, in units of one joiner. It is 0 if there are none.
+func (f *feed) estimateJoinCost(latest *doorbell.Publication) (cost int) {
+	oldestGeneration := latest.Root.Generation
 	for _, waiting := range f.joiners {
-		if latest == nil || waiting.isReachedBy(latest) {
-			return true
+		if waiting.isReachedBy(latest) {
+			cost, oldestGeneration = cost+1, min(oldestGeneration, waiting.From.Generation)
 		}
 	}
-	return false
+	return cost + int(min(latest.Root.Generation-oldestGeneration, maxJoinCost))*entryJoinCost
 }
 
 func (j *joiner) isReachedBy(target *doorbell.Publication) bool {

@@ -15,15 +15,20 @@ import (
 // maxVersionCount keeps long diffs, which need admission, off this path.
 const maxVersionCount = 1 << 18
 
-var errUnconfirmed = errors.New("the replica has no recent quorum confirmation")
+// A leader copies each change of a read to maxLeaderCopyFactor subscriptions on average, or minLeaderCopyCount changes in all. The rest
+// move to a follower, so that the crowd of a hot shard does not fill the network of the node that commits it.
+const maxLeaderCopyFactor, minLeaderCopyCount = 32, 4096
 
 // feedReader reads feeds, one at a time, and reuses its memory.
 type feedReader struct {
-	service *Service
-	index   *prefixIndex
-	feed    *feed
-	replica Replica
-	target  *doorbell.Publication
+	service   *Service
+	index     *prefixIndex
+	feed      *feed
+	replica   Replica
+	target    *doorbell.Publication
+	retention time.Duration
+	// copiedCount is the number of changes that the last read has queued, over all subscriptions.
+	copiedCount int
 
 	diff     history.LiveDiff
 	encoding diffEncoding
@@ -45,24 +50,22 @@ var feedReaderPool = sync.Pool{New: func() any { return new(feedReader) }}
 
 // readFeed brings the members of f to the replica's latest root, and then makes members of its joiners.
 func (r *feedReader) readFeed(f *feed) {
-	// A confirmation holds only for a root that is read after it.
-	replica, err := r.service.config.GetReplica(f.shard)
-	r.feed, r.replica, r.target = f, replica, r.service.config.Slots.GetLatest(f.shard)
+	var isServing bool
+	r.feed = f
+	r.replica, r.target, isServing = r.service.readReplica(f.shard)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	defer func() { f.isReading = false }()
-	if err != nil || r.target == nil {
-		f.endMembers(wire.PushUnavailable)
-		for s, ended := range f.joiners {
-			f.endSubscription(s, ended.StartNumber, wire.PushUnavailable)
-		}
+	if !isServing {
+		f.endSubscriptions(wire.PushUnavailable)
 		return
 	}
-	if f.hasMembers() && f.publication.Root != r.target.Root {
-		r.advanceMembers()
+	if !f.isConfirmed(&r.replica, r.retention) || f.hasMembers() && f.publication.Root != r.target.Root && !r.advanceMembers() {
+		return
 	}
-	r.adoptTarget()
-	r.admitJoiners()
+	if r.adoptTarget(); f.hasJoinTurn {
+		r.admitJoiners()
+	}
 }
 
 func (r *feedReader) adoptTarget() {
@@ -77,9 +80,7 @@ func (r *feedReader) readDiff(request history.LiveDiffRequest) error {
 	r.encoding.reset(r.diff.Changes)
 	r.service.counters.readCount.Add(1)
 	r.feed.mutex.Lock()
-	if err == nil && time.Since(r.replica.ConfirmedAt) > maxConfirmationAge {
-		return errUnconfirmed
-	}
+	r.copiedCount = 0
 	return err
 }
 
@@ -91,12 +92,16 @@ func getEndKind(err error) wire.PushKind {
 	return wire.PushUnavailable
 }
 
-// advanceMembers requires the feed's mutex. Only admitJoiners adds members, so those at the end of the read are among those at its start.
-func (r *feedReader) advanceMembers() {
+// advanceMembers reports whether every remaining member is at the target. It requires the feed's mutex. Only admitJoiners adds members,
+// so those at the end of the read are among those at its start.
+func (r *feedReader) advanceMembers() bool {
 	f := r.feed
 	if err := r.readDiff(history.LiveDiffRequest{From: f.publication.Root, Select: r.selectMemberChanges}); err != nil {
 		f.endMembers(getEndKind(err))
-		return
+		return true
+	}
+	if !f.isConfirmed(&r.replica, r.retention) {
+		return false
 	}
 	r.adoptTarget()
 	for index := range r.recipients {
@@ -105,6 +110,7 @@ func (r *feedReader) advanceMembers() {
 			r.sendChanges(next, previous)
 		}
 	}
+	return true
 }
 
 func (r *feedReader) sendChanges(next *recipient, previous member) {
@@ -113,7 +119,12 @@ func (r *feedReader) sendChanges(next *recipient, previous member) {
 		r.feed.endSubscription(s, previous.startNumber, wire.PushRefused)
 	case len(next.ranges) == 0:
 		r.feed.sendPush(s, previous, nil)
+	case r.replica.HasFollowers && r.copiedCount > max(maxLeaderCopyFactor*len(r.diff.Changes), minLeaderCopyCount):
+		r.feed.endSubscription(s, previous.startNumber, wire.PushUnavailable)
 	default:
+		for _, matched := range next.ranges {
+			r.copiedCount += matched.end - matched.start
+		}
 		r.feed.sendPush(s, previous, &selectedChanges{r.encoding.getEncoding(s.detail), next.ranges})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"sort"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -31,9 +32,6 @@ type joinRead struct {
 // admitJoiners sends each joiner its first push. It requires the feed's mutex.
 func (r *feedReader) admitJoiners() {
 	f, join := r.feed, &r.join
-	if len(f.joiners) == 0 {
-		return
-	}
 	join.joiners, join.originIndexes, join.origins = join.joiners[:0], join.originIndexes[:0], join.origins[:0]
 	defer func() { clear(join.joiners) }()
 	indexByRoot := map[wire.Root]int{}
@@ -53,6 +51,9 @@ func (r *feedReader) admitJoiners() {
 	}
 	readErr := r.readDiff(history.LiveDiffRequest{Origins: join.origins, Pick: r.pickJoinerChanges, Select: r.selectDetails, Prefixes: listSoughtPrefixes(join.joiners),
 		MinSupersededMs: r.replica.ClockMs - min(r.replica.ClockMs, uint64(maxFromAge.Milliseconds()))})
+	if !f.isConfirmed(&r.replica, r.retention) {
+		return
+	}
 	for index, next := range join.joiners {
 		if f.joiners[next.subscription] != next {
 			continue
@@ -66,6 +67,12 @@ func (r *feedReader) admitJoiners() {
 	}
 	if len(f.joiners) == 0 {
 		f.joiners = map[*subscription]*joiner{} // A map never shrinks, and each tick iterates over this one.
+	}
+	f.joinedAt = time.Now()
+	for _, waiting := range f.joiners {
+		if waiting.requestedAt.Before(f.joinedAt) {
+			f.joinedAt = waiting.requestedAt
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type Replica struct {
 	ClockMs uint64
 	// ConfirmedAt is the latest time at which the replica's published root is known to have been current.
 	ConfirmedAt time.Time
+	// HasFollowers is true for a leader of other replicas.
+	IsLeader, HasFollowers bool
 }
 
 // Config configures a Service.
@@ -44,11 +46,11 @@ type Config struct {
 // Stats is a snapshot of a Service's gauges and counters.
 type Stats struct {
 	// MemberCount counts the pairs of a subscription and a shard, and EndedCount those that the node refused or ended by itself.
-	MemberCount                                               int
-	ReadCount, PushCount, MessageCount, BytesSent, EndedCount uint64
+	MemberCount                                                          int
+	ReadCount, PushCount, MessageCount, BytesSent, JoinCount, EndedCount uint64
 }
 
-// Service pushes the diffs of one node. It has no timer while there is no subscription.
+// Service pushes the diffs of one node.
 type Service struct {
 	config     Config
 	ctx        context.Context
@@ -56,7 +58,7 @@ type Service struct {
 	goroutines sync.WaitGroup
 	wake       chan struct{}
 	status     atomic.Pointer[nodeStatus]
-	counters   struct{ readCount, pushCount, messageCount, sentBytes, endedCount atomic.Uint64 }
+	counters   struct{ readCount, pushCount, messageCount, sentBytes, joinCount, endedCount atomic.Uint64 }
 
 	// feeds is indexed by shard. An element is set once.
 	feeds [wire.MaxShardCount]atomic.Pointer[feed]
@@ -100,7 +102,7 @@ func (s *Service) Close() {
 func (s *Service) Stats() Stats {
 	counters := &s.counters
 	stats := Stats{ReadCount: counters.readCount.Load(), PushCount: counters.pushCount.Load(), MessageCount: counters.messageCount.Load(),
-		BytesSent: counters.sentBytes.Load(), EndedCount: counters.endedCount.Load()}
+		BytesSent: counters.sentBytes.Load(), JoinCount: counters.joinCount.Load(), EndedCount: counters.endedCount.Load()}
 	for shard := range s.feeds {
 		if f := s.feeds[shard].Load(); f != nil {
 			f.mutex.Lock()
@@ -116,6 +118,14 @@ func (s *Service) getFeed(shard uint32) *feed {
 		s.feeds[shard].CompareAndSwap(nil, newFeed(shard))
 	}
 	return s.feeds[shard].Load()
+}
+
+// readReplica returns the replica of shard, and the root to which its confirmation applies.
+func (s *Service) readReplica(shard uint32) (_ Replica, latest *doorbell.Publication, isServing bool) {
+	// A confirmation holds only for a root that is read after it.
+	replica, err := s.config.GetReplica(shard)
+	latest = s.config.Slots.GetLatest(shard)
+	return replica, latest, err == nil && latest != nil
 }
 
 // activateFeed requires the mutex of f. The commit path wakes the loop for an active feed.

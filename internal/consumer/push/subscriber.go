@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// maxSendDelay is how long a message may wait for its consumer. With a short retention period, that would then refuse it.
+	maxSendDelay = 1500 * time.Millisecond
 	// maxQueuedBytes bounds a message before its last push.
 	maxQueuedBytes = 8 << 20
 	// largePushBytes is the mean size from which copying a message costs about as much as its system calls.
@@ -33,9 +35,10 @@ type subscriber struct {
 	sender     *rpc.Sender
 	disconnect context.CancelCauseFunc
 	// account is charged the subscriptions and the queue, whose capacity is queueBytes.
-	account    *admission.Account
-	queueBytes atomic.Int64
-	openedAt   time.Time
+	account            *admission.Account
+	queueBytes         atomic.Int64
+	openedAt           time.Time
+	minCompressedBytes int
 
 	// index, which Service.mutex guards, is its position in Service.subscribers.
 	index int
@@ -50,9 +53,10 @@ type subscriber struct {
 
 	mutex sync.Mutex // Guards the remaining fields, and is held during a send.
 	// queue has the packed pushes of the next message. confirmedAt is the oldest confirmation of their roots, or zero.
-	queue       []byte
-	pushCount   int
-	confirmedAt time.Time
+	queue []byte
+	// changeBytes is the size of their changes before compression.
+	pushCount, changeBytes int
+	confirmedAt            time.Time
 	// isDue is true from scheduleMessage until the message is sent. blockedAt is when it first could not be, or zero.
 	isDue             bool
 	blockedAt, sentAt time.Time
@@ -82,13 +86,15 @@ func (s *subscriber) scheduleHeartbeat(now, cutoff time.Time) {
 func (s *subscriber) queuePush(push *wire.Push, changes *selectedChanges, confirmedAt time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.queue) > maxQueuedBytes {
+	if max(len(s.queue), s.changeBytes) > maxQueuedBytes {
 		return false
 	}
 	if s.confirmedAt.IsZero() || confirmedAt.Before(s.confirmedAt) {
 		s.confirmedAt = confirmedAt
 	}
-	s.setQueue(changes.appendPush(s.queue, push))
+	queue, changeBytes := changes.appendPush(s.queue, push, s.minCompressedBytes)
+	s.setQueue(queue)
+	s.changeBytes += changeBytes
 	s.pushCount++
 	s.scheduleMessage()
 	s.service.counters.pushCount.Add(1)
@@ -125,7 +131,7 @@ func (s *subscriber) sendMessage(smallPushInterval time.Duration) bool {
 		return true
 	}
 	now := time.Now()
-	if len(s.queue) < s.pushCount*largePushBytes && now.Sub(s.sentAt) < smallPushInterval {
+	if s.changeBytes < s.pushCount*largePushBytes && now.Sub(s.sentAt) < smallPushInterval {
 		return false
 	}
 	if !s.sender.IsWritable() {
@@ -137,7 +143,8 @@ func (s *subscriber) sendMessage(smallPushInterval time.Duration) bool {
 	heartbeat := wire.PushHeartbeat{Clock: now.Sub(s.openedAt) + 1, ConfirmationAge: now.Sub(status.confirmedAt), Interval: status.heartbeatInterval,
 		Retention: status.retention}
 	if !s.confirmedAt.IsZero() {
-		heartbeat.ConfirmationAge = max(heartbeat.ConfirmationAge, now.Sub(s.confirmedAt))
+		heartbeat.PushAge = now.Sub(s.confirmedAt)
+		heartbeat.ConfirmationAge = max(heartbeat.ConfirmationAge, heartbeat.PushAge)
 	}
 	packedHeartbeat := wire.AppendPushHeartbeat(s.header[12:12], heartbeat)
 	byteCount := len(packedHeartbeat) + len(s.queue)
@@ -148,6 +155,7 @@ func (s *subscriber) sendMessage(smallPushInterval time.Duration) bool {
 		s.setQueue(nil)
 	}
 	s.queue, s.pushCount, s.confirmedAt, s.isDue, s.blockedAt, s.sentAt = s.queue[:0], 0, time.Time{}, false, time.Time{}, now
+	s.changeBytes = 0
 	s.service.counters.messageCount.Add(1)
 	s.service.counters.sentBytes.Add(uint64(byteCount))
 	return true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,7 +58,8 @@ type subscription struct {
 func (s *Service) ServeStream(stream grpc.ServerStream, shardCount uint32) error {
 	ctx, disconnect := wait.BindContext(stream.Context(), s.ctx, func() error { return errClosed })
 	defer disconnect(nil)
-	added := &subscriber{service: s, disconnect: disconnect, openedAt: time.Now(), subscriptions: map[uint64]*subscription{}}
+	added := &subscriber{service: s, disconnect: disconnect, openedAt: time.Now(), minCompressedBytes: getMinCompressedBytes(ctx),
+		subscriptions: map[uint64]*subscription{}}
 	added.sender = rpc.NewSender(stream, func() { added.sendMessage(0) })
 	added.account = s.config.Budget.OpenAccount(ctx, func() int { return int(added.queueBytes.Load()) })
 	defer added.account.Close()
@@ -154,7 +156,7 @@ func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSu
 	added := &subscription{id: request.Id, subscriber: owner, shards: make([]uint64, (shardCount+63)/64), prefixes: keyspace.NormalizePrefixes(request.Prefixes),
 		detail: history.DetailValue, slot: wire.SlotID{NameHash: request.SlotNameHash, Number: request.SlotNumber},
 		progressInterval: min(max(time.Duration(request.ProgressIntervalMs)*time.Millisecond, wire.MinProgressInterval), wire.MaxProgressInterval)}
-	added.progressDueAt = now.Add(wait.AddJitter(added.progressInterval))
+	added.progressDueAt = now.Add(rand.N(added.progressInterval))
 	if request.KeysOnly {
 		added.detail = history.DetailKey
 	} else if request.OldValues {
@@ -194,8 +196,12 @@ func (s *Service) applyShardRequest(owner *subscriber, request *wire.PushShardRe
 	defer f.mutex.Unlock()
 	f.removeSubscription(target)
 	if isStart {
-		f.joiners[target] = &joiner{*request, target, now.Add(maxJoinDelay)}
+		if len(f.joiners) == 0 {
+			f.joinedAt = now
+		}
+		f.joiners[target] = &joiner{*request, target, now}
 		s.activateFeed(f)
+		s.counters.joinCount.Add(1)
 	}
 }
 

@@ -143,8 +143,20 @@ func addExpiry(consumer *rootdiffv1.ConsumerStatus, state *peerpb.ClusterState, 
 	}
 }
 
-// Stats summarizes the list of consumers.
+// Stats summarizes the list of consumers, as a whole and by name.
 type Stats struct {
+	Summary
+	SummariesByName map[Name]*Summary
+}
+
+// Name identifies all instances of a consumer or a group.
+type Name struct {
+	Text    string
+	IsGroup bool
+}
+
+// Summary describes some instances of consumers.
+type Summary struct {
 	ConsumerCount, OfflineConsumerCount, UnknownLagConsumerCount, BlockedGroupCount int
 	// MaxUnheldConsumerLag subtracted from the retention is the time until the first cursor without a hold may expire.
 	MaxConsumerLag, MaxUnheldConsumerLag time.Duration
@@ -156,31 +168,41 @@ type Stats struct {
 }
 
 // GetStats returns the gauges of all consumers and groups.
-func (l *Leader) GetStats() (stats Stats) {
+func (l *Leader) GetStats() Stats {
+	stats := Stats{SummariesByName: map[Name]*Summary{}}
 	for _, consumer := range l.ListConsumers() {
-		stats.ConsumerCount++
-		lag := time.Duration(consumer.LagMs) * time.Millisecond
-		stats.MaxConsumerLag = max(stats.MaxConsumerLag, lag)
-		for _, slot := range consumer.Slots {
-			if slot.IsOnline {
-				stats.MaxOnlineConsumerLag = max(stats.MaxOnlineConsumerLag, min(lag, time.Duration(slot.LagMs)*time.Millisecond))
-			}
+		name := Name{consumer.Name, consumer.IsGroup}
+		if stats.SummariesByName[name] == nil {
+			stats.SummariesByName[name] = &Summary{}
 		}
-		if !consumer.IsOnline {
-			stats.OfflineConsumerCount++
-		}
-		if consumer.HoldLimitMs > 0 {
-			stats.MaxHoldUsage = max(stats.MaxHoldUsage, 1-float64(consumer.ExpiresInMs)/float64(consumer.HoldLimitMs))
-			stats.MaxHeldBytes = max(stats.MaxHeldBytes, consumer.HeldBytes)
-		} else {
-			stats.MaxUnheldConsumerLag = max(stats.MaxUnheldConsumerLag, lag)
-		}
-		if len(consumer.BlockingMembers) > 0 {
-			stats.BlockedGroupCount++
-		}
-		if consumer.IsLagUnknown {
-			stats.UnknownLagConsumerCount++
-		}
+		stats.addConsumer(consumer)
+		stats.SummariesByName[name].addConsumer(consumer)
 	}
 	return stats
+}
+
+func (s *Summary) addConsumer(consumer *rootdiffv1.ConsumerStatus) {
+	s.ConsumerCount++
+	lag := time.Duration(consumer.LagMs) * time.Millisecond
+	s.MaxConsumerLag = max(s.MaxConsumerLag, lag)
+	for _, slot := range consumer.Slots {
+		if slot.IsOnline {
+			s.MaxOnlineConsumerLag = max(s.MaxOnlineConsumerLag, min(lag, time.Duration(slot.LagMs)*time.Millisecond))
+		}
+	}
+	if !consumer.IsOnline {
+		s.OfflineConsumerCount++
+	}
+	if consumer.HoldLimitMs > 0 {
+		s.MaxHoldUsage = max(s.MaxHoldUsage, 1-float64(consumer.ExpiresInMs)/float64(consumer.HoldLimitMs))
+		s.MaxHeldBytes = max(s.MaxHeldBytes, consumer.HeldBytes)
+	} else {
+		s.MaxUnheldConsumerLag = max(s.MaxUnheldConsumerLag, lag)
+	}
+	if len(consumer.BlockingMembers) > 0 {
+		s.BlockedGroupCount++
+	}
+	if consumer.IsLagUnknown {
+		s.UnknownLagConsumerCount++
+	}
 }

@@ -85,6 +85,9 @@ func (f *fixture) GetState() (state *peerpb.ClusterState) {
 	return state
 }
 
+func (f *fixture) GetAppliedIndex() uint64 { return 0 }
+func (f *fixture) GetStandbyIndex() uint64 { return 0 }
+
 func (f *fixture) ConfirmLeadership(context.Context) (err error) {
 	f.runLocked(func() {
 		if f.lacksQuorum {

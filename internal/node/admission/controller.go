@@ -61,6 +61,9 @@ type Controller struct {
 	delay, updatedAtUnixMs atomic.Int64
 	// busyShardRate is the median replica's writes per second while the cluster is busy, and otherwise 0; see RateSampler.
 	busyShardRate atomic.Int64
+	// streamRate is the mean writes per second of the streams that sent any, or 0 without one.
+	streamRate atomic.Int64
+	streams    streamCounters
 
 	mutex   sync.Mutex // Guards samples, and serializes the updates of the fields above.
 	samples [stageCount]stageSamples
@@ -130,14 +133,19 @@ func (c *Controller) GetInterval(now time.Time, cadence Cadence, messageCount in
 // windowCadence is that of log entries.
 var windowCadence = Cadence{Busy: 20 * time.Millisecond, Overloaded: 80 * time.Millisecond}
 
-// fullEntryWriteCount writes outweigh the fixed cost of their entry, so waiting for more would only add latency.
-const fullEntryWriteCount = 64
+// These many writes outweigh the fixed cost of their entry, and of their client's message and its answer. Waiting for
+// more would only add latency.
+const fullEntryWriteCount, fullMessageWriteCount = 64, 16
 
 // GetBatchWindow is GetInterval for log entries.
 func (c *Controller) GetBatchWindow(now time.Time, messageCount int) time.Duration {
 	window := c.getBudgetInterval(now, windowCadence, messageCount)
 	if rate := c.getBusyShardRate(); rate > 0 {
-		return max(window, min(fullEntryWriteCount*time.Second/time.Duration(rate), windowCadence.Busy))
+		fillTime := fullEntryWriteCount * time.Second / time.Duration(rate)
+		if streamRate := c.streamRate.Load(); streamRate > 0 {
+			fillTime = max(fillTime, fullMessageWriteCount*time.Second/time.Duration(streamRate))
+		}
+		return max(window, min(fillTime, windowCadence.Busy))
 	}
 	return window
 }

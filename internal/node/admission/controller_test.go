@@ -25,7 +25,7 @@ type simulatedNode struct {
 func runNode(t *testing.T, test func(*testing.T, *simulatedNode)) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		n := &simulatedNode{random: rand.New(rand.NewPCG(1, 2))}
-		n.scheduler = NewScheduler(t.Context(), &n.controller, 32)
+		n.scheduler = NewScheduler(t.Context(), &n.controller, 32, nil)
 		test(t, n)
 	})
 }
@@ -130,7 +130,7 @@ func TestBulkWorkTakesTheSpareCoresAtAShortDelay(t *testing.T) {
 func TestFlowsShareTheBulkCoresByTimeAndLiveWorkPassesThem(t *testing.T) {
 	runNode(t, func(t *testing.T, n *simulatedNode) {
 		n.observeFor(time.Second, LogStage, newConstantDelay(time.Second), 0)
-		n.scheduler = NewScheduler(t.Context(), &n.controller, 4)
+		n.scheduler = NewScheduler(t.Context(), &n.controller, 4, nil)
 		var usedTimes [2]atomic.Int64
 		var isStopped atomic.Bool
 		for index, cost := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {

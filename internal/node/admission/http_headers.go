@@ -93,7 +93,7 @@ func (c *headerConnection) reserveHeaderBytes(byteCount int) error {
 	if c.headerBytes <= unchargedHeaderBytes {
 		return nil
 	}
-	ctx := peer.NewContext(context.Background(), &peer.Peer{Addr: c.RemoteAddr(), LocalAddr: c.LocalAddr()})
+	ctx := newConnectionContext(c)
 	if c.account == nil {
 		c.account = c.budget.OpenAccount(ctx, nil)
 		c.account.BeginTransfer(0)
@@ -103,6 +103,11 @@ func (c *headerConnection) reserveHeaderBytes(byteCount int) error {
 		return nil
 	}
 	return c.account.Reserve(ctx, Bulk, byteCount*headerExpansionFactor, 0)
+}
+
+// newConnectionContext returns a context for an account that the budget evicts by closing connection.
+func newConnectionContext(connection net.Conn) context.Context {
+	return peer.NewContext(context.Background(), &peer.Peer{Addr: connection.RemoteAddr(), LocalAddr: connection.LocalAddr()})
 }
 
 // HandleConnectionState releases the reservation of a connection of ChargeHeaders once its headers have ended.

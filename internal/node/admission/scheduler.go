@@ -62,21 +62,23 @@ type pool struct {
 
 // Scheduler runs the work that a node does for its consumers, in any protocol, and serves the Flow that has used
 // the least time. Each Priority has its own workers: with strict priority in one pool, a busy node would never
-// finish a catch-up. The cores of the Bulk workers follow the Controller. It is safe for concurrent use.
+// finish a catch-up. The Bulk workers get the most of three: a floor, a share that falls as the Controller's delay rises,
+// and the cores that other work leaves idle. It is safe for concurrent use.
 type Scheduler struct {
 	lifetime    context.Context
 	controller  *Controller
 	coreCount   int
 	reservation atomic.Pointer[reservation]
+	spareCores  spareCoreMeter
 
 	mutex sync.Mutex // Guards pools. It is never held during a task.
 	pools [priorityCount]pool
 }
 
-// NewScheduler returns an idle Scheduler for a node with coreCount cores. controller may be nil. Once
+// NewScheduler returns an idle Scheduler for a node with coreCount cores. controller and readTimes may be nil. Once
 // lifetime ends, the remaining tasks run without pauses.
-func NewScheduler(lifetime context.Context, controller *Controller, coreCount int) *Scheduler {
-	return &Scheduler{lifetime: lifetime, controller: controller, coreCount: coreCount}
+func NewScheduler(lifetime context.Context, controller *Controller, coreCount int, readTimes func() (CPUTimes, error)) *Scheduler {
+	return &Scheduler{lifetime: lifetime, controller: controller, coreCount: coreCount, spareCores: spareCoreMeter{readTimes: readTimes, coreCount: float64(coreCount)}}
 }
 
 // GetCoreLimit returns how many cores the tasks of priority may use now.
@@ -84,18 +86,27 @@ func (s *Scheduler) GetCoreLimit(priority Priority) float64 {
 	if priority == Interactive {
 		return float64(max(2, s.coreCount/2))
 	}
-	now, coreCount := time.Now(), float64(s.coreCount)
-	floor := minBulkShare * coreCount
-	if reserved := s.reservation.Load(); reserved != nil && now.Before(reserved.expiresAt) {
-		floor = min(floor+reserved.cores, maxReservedShare*coreCount)
-	}
 	// Even an idle node keeps processors for the write path, whose goroutines would otherwise wait behind whole tasks.
-	return max(float64(max(2, s.coreCount*3/4))*s.controller.getBulkShare(now), floor, minBulkCores)
+	now, ceiling := time.Now(), float64(max(2, s.coreCount*3/4))
+	return max(ceiling*s.controller.getBulkShare(now), min(s.spareCores.estimate.Load().getCores(now), ceiling), s.getBulkFloor(now))
+}
+
+func (s *Scheduler) getBulkFloor(now time.Time) float64 {
+	coreCount := float64(s.coreCount)
+	return max(min(minBulkShare*coreCount+s.reservation.Load().getCores(now), maxReservedShare*coreCount), minBulkCores)
 }
 
 type reservation struct {
 	cores     float64
 	expiresAt time.Time
+}
+
+// getCores returns 0 if r is nil or has expired.
+func (r *reservation) getCores(now time.Time) float64 {
+	if r == nil || !now.Before(r.expiresAt) {
+		return 0
+	}
+	return r.cores
 }
 
 // ReserveBulkCores raises the least share of Bulk work by cores for the next signalLifetime. It replaces the previous reservation.
@@ -177,6 +188,8 @@ func (s *Scheduler) runWorker(priority Priority) {
 		deferredCost := next.task()
 		elapsed := time.Since(startedAt)
 		if priority == Bulk {
+			now := startedAt.Add(elapsed)
+			s.spareCores.recordTask(now, min(elapsed, samplePeriod)+deferredCost, s.controller.GetQueueingDelay(now), s.getBulkFloor(now))
 			// The worker stays occupied for the deferred cost, and for the fraction of a core that it lacks.
 			occupancy := time.Duration(float64(min(elapsed, samplePeriod)+deferredCost) * workerLimit / coreLimit)
 			if delay := pacer.AddCost(time.Now(), max(occupancy-elapsed, 0), wait.TimerBurst); delay >= wait.TimerBurst {

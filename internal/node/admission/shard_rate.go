@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -51,6 +53,7 @@ type RateSampler struct {
 // AddSample takes, and keeps, the count of applied writes of each local replica. It returns the time until the next sample.
 func (s *RateSampler) AddSample(now time.Time, writeCounts map[uint32]uint64) time.Duration {
 	rate := s.computeMedianRate(now, writeCounts)
+	s.Controller.streamRate.Store(s.Controller.streams.takeMeanRate(now.Sub(s.sampledAt)))
 	s.writeCounts, s.sampledAt, s.state = writeCounts, now, s.getNextState(rate)
 	interval, busyRate := rateSampleInterval, 0.0
 	switch s.state {
@@ -99,4 +102,28 @@ func (s *RateSampler) computeMedianRate(now time.Time, writeCounts map[uint32]ui
 	}
 	slices.Sort(increments)
 	return float64(increments[len(increments)-max(minBusyShardCount, len(increments)/2)]) / elapsed.Seconds()
+}
+
+// streamCounters counts the writes since the last sample, and the streams that sent them.
+type streamCounters struct{ sampleCount, streamCount, writeCount atomic.Int64 }
+
+// WriteStream counts the writes of one client's stream. The zero value has sent none.
+type WriteStream struct{ lastSampleNumber int64 }
+
+// AddWrites follows a message with writeCount writes.
+func (s *WriteStream) AddWrites(c *Controller, writeCount int) {
+	c.streams.writeCount.Add(int64(writeCount))
+	if number := c.streams.sampleCount.Load() + 1; number != s.lastSampleNumber {
+		s.lastSampleNumber = number
+		c.streams.streamCount.Add(1)
+	}
+}
+
+func (c *streamCounters) takeMeanRate(elapsed time.Duration) int64 {
+	c.sampleCount.Add(1)
+	streamCount, writeCount := c.streamCount.Swap(0), c.writeCount.Swap(0)
+	if streamCount == 0 || elapsed <= 0 {
+		return 0
+	}
+	return int64(math.Ceil(float64(writeCount) / float64(streamCount) / elapsed.Seconds()))
 }

@@ -47,6 +47,23 @@ func TestWindowFollowsTheMedianShard(t *testing.T) {
 	}
 }
 
+func TestWindowAlsoFillsTheClientsMessages(t *testing.T) {
+	for streamCount, expected := range map[int]time.Duration{1: 4 * time.Millisecond, 20: 10 * time.Millisecond, 64: 20 * time.Millisecond} {
+		sampler, streams, now := RateSampler{Controller: new(Controller)}, make([]WriteStream, streamCount), time.Unix(1000, 0)
+		for second := range uint64(5) {
+			for range 10 {
+				for index := range streams {
+					streams[index].AddWrites(sampler.Controller, 3200/streamCount)
+				}
+			}
+			count := 16_000 * second
+			now = now.Add(time.Second)
+			sampler.AddSample(now, map[uint32]uint64{0: count, 1: count, 2: count, 3: count})
+		}
+		require.Equal(t, expected, sampler.Controller.GetBatchWindow(now, 0), "%d streams", streamCount)
+	}
+}
+
 func TestClientsThatAwaitEachWriteGetNoWindow(t *testing.T) {
 	for _, clientsPerShard := range []float64{0.5, 1, 2} {
 		shares := runSampler(16, func(_ uint32, window time.Duration) float64 {

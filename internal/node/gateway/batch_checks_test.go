@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -18,7 +19,7 @@ func TestBatchOperationsAreCountedBeforeTheyAreBuilt(t *testing.T) {
 	const operationCount = 200_000
 	body := []byte(`{"operations": [{}` + strings.Repeat(",{}", operationCount-1) + "]}")
 	var err error
-	allocationCount := testing.AllocsPerRun(1, func() { _, err = parseBatch(body) })
+	allocationCount := testing.AllocsPerRun(1, func() { _, err = jsonform.ParseBatch(body) })
 	require.ErrorIs(t, err, apierror.TooLarge)
 	require.Less(t, int(allocationCount), operationCount/2)
 }

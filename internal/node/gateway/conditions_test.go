@@ -63,3 +63,15 @@ func testMalformedConditionsWriteNothing(t *testing.T, f *fixture) {
 	}
 	sendBatch(`"if_value_hash": ` + etag).readText()
 }
+
+func testReportReplacement(t *testing.T, f *fixture) {
+	for index, step := range []struct {
+		value                 string
+		isChanged, isReplaced bool
+	}{{"first", true, false}, {"first", false, false}, {"second", true, true}} {
+		result, err := f.client.Put(f.ctx, []byte("replaced"), []byte(step.value), client.ReportReplacement())
+		require.NoError(t, err)
+		require.Equal(t, step.isChanged, result.Changed, "step %d", index)
+		require.Equal(t, step.isReplaced, result.Replaced, "step %d", index)
+	}
+}

@@ -106,7 +106,7 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 	options := client.FollowOptions{
 		Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
 		Prefixes: request.Prefixes, FormerPrefixes: request.FormerPrefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
-		AllowResnapshot: request.AllowResnapshot, ConsumerName: auth.GetPrincipal(ctx).QualifyConsumerName(request.ConsumerName), DeferConfirmation: true,
+		AllowResnapshot: request.AllowResnapshot, StandbyOnly: request.StandbyOnly, ConsumerName: auth.GetPrincipal(ctx).QualifyConsumerName(request.ConsumerName), DeferConfirmation: true,
 		OnHeartbeat: output.setHeartbeat, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return f.cursors, nil },
 	}
 	if request.Group != "" || request.Member != "" || request.KeepAlive || request.StoreCursors || request.FencedSink {

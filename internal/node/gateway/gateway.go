@@ -18,6 +18,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
+	"github.com/fourwinds-freight/rootdiff/internal/node/traffic"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
@@ -26,12 +27,14 @@ type Config struct {
 	Client *client.Client
 	// GetTopology returns the node's own topology, without a request.
 	GetTopology func() *rootdiffv1.Topology
-	// GetRateBucket returns the limit of a token, or nil. It is called only for a token.
+	// GetRateBucket returns the limit of a token, or nil. It and GetFairShare are called only for a token.
 	GetRateBucket func(auth.Principal) *quota.Bucket
-	// Budget and Scheduler are required, and Admission may be nil.
+	GetFairShare  func(auth.Principal) *quota.FairShare
+	// Budget and Scheduler are required, and Admission and Traffic may be nil.
 	Budget    *admission.Budget
 	Scheduler *admission.Scheduler
 	Admission *admission.Controller
+	Traffic   *traffic.Meter
 	Logger    *slog.Logger
 }
 
@@ -41,9 +44,11 @@ type Gateway struct {
 	budget    *admission.Budget
 	scheduler *admission.Scheduler
 	admission *admission.Controller
+	traffic   *traffic.Meter
 	logger    *slog.Logger
 	// These are as in Config.
 	getRateBucket func(auth.Principal) *quota.Bucket
+	getFairShare  func(auth.Principal) *quota.FairShare
 	getTopology   func() *rootdiffv1.Topology
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
@@ -56,14 +61,21 @@ type Gateway struct {
 	pendingWriteBytes atomic.Int64
 	// pendingDecodedBytes adds the memory of their decoded operations.
 	pendingDecodedBytes atomic.Int64
+	// httpWriteCount is the number of unanswered HTTP writes, including those whose body has not arrived.
+	httpWriteCount atomic.Int64
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
-		getTopology: config.GetTopology, getRateBucket: config.GetRateBucket}
+		getTopology: config.GetTopology, getRateBucket: config.GetRateBucket, getFairShare: config.GetFairShare, traffic: config.Traffic}
 	g.memberLifetime, g.endMembers = context.WithCancelCause(context.Background())
 	return g
+}
+
+// HasUnansweredWrites reports whether the gateway has accepted a write that it has not answered.
+func (g *Gateway) HasUnansweredWrites() bool {
+	return g.pendingDecodedBytes.Load() > 0 || g.httpWriteCount.Load() > 0
 }
 
 // Register registers rootdiff.v1.Store with a server that has rpc.NewServerOptions.

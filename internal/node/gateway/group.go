@@ -25,20 +25,24 @@ func storesCursors(request *rootdiffv1.FollowRequest) bool {
 	return request.Member == "" || wire.IsGeneratedMemberID(request.Member) || request.StoreCursors || request.FencedSink
 }
 
+// generateMemberID names a member after connection, which may be nil.
+func generateMemberID(connection net.Conn) string {
+	if connection == nil {
+		return wire.GenerateMemberID("stream")
+	}
+	return wire.GenerateMemberID(connection.RemoteAddr().String())
+}
+
 // addGroupOptions makes a stream on connection, which may be nil, a member of a group.
 //
 // The stream of a member that stores its own cursors ends when it gains a shard, because the cursor in its
 // request may be hours old by then. Its fixed ID keeps the shards for it until it has reconnected.
 func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, connection net.Conn, endStream context.CancelCauseFunc,
 	sendAssignment func(*rootdiffv1.Assignment) error) error {
-	options.Group, options.GroupMember, options.NeedsKeepAlive = request.Group, request.Member, request.KeepAlive
+	options.Group, options.GroupMember, options.GroupRunID, options.NeedsKeepAlive = request.Group, request.Member, request.RunId, request.KeepAlive
 	options.StoreCursors, options.FencedSink = storesCursors(request), request.FencedSink
 	if request.Member == "" {
-		origin := "stream"
-		if connection != nil {
-			origin = connection.RemoteAddr().String()
-		}
-		options.GroupMember = wire.GenerateMemberID(origin)
+		options.GroupMember = generateMemberID(connection)
 	}
 	if options.StoreCursors {
 		options.LoadCursors = nil
@@ -112,7 +116,7 @@ func (g *Gateway) serveConfirm(e *httpCall) error {
 		return err
 	}
 	confirmation := client.Confirmation{Group: e.query.takeString("group"), Prefixes: e.query.takePrefixes(), Member: e.query.takeString("member"),
-		IsLeaving: e.query.takeBool("is_leaving")}
+		IsLeaving: e.query.takeBool("is_leaving"), RunID: e.query.takeString("run_id")}
 	for _, cursor := range e.query.takeList("cursor") {
 		confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
 	}

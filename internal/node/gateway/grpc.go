@@ -42,7 +42,7 @@ func (s storeServer) Put(ctx context.Context, request *rootdiffv1.PutRequest) (*
 func (s storeServer) Delete(ctx context.Context, request *rootdiffv1.DeleteRequest) (*rootdiffv1.WriteResponse, error) {
 	account := s.gateway.budget.OpenAccount(ctx, nil)
 	defer account.Close()
-	// The registrar reserves only for Put and Batch, which are uploads. The request is already in memory, so it must not wait.
+	// The registrar reserves only for Put, Batch and WriteMany, which are uploads. The request is already in memory, so it must not wait.
 	byteCount := proto.Size(request)
 	if err := account.ReserveRequest(ctx, admission.GetPriority(byteCount), byteCount, 0); err != nil {
 		return nil, err
@@ -52,19 +52,25 @@ func (s storeServer) Delete(ctx context.Context, request *rootdiffv1.DeleteReque
 }
 
 func (s storeServer) Batch(ctx context.Context, request *rootdiffv1.BatchRequest) (*rootdiffv1.WriteResponse, error) {
-	operations := make([]client.Operation, len(request.Operations))
-	for index, message := range request.Operations {
-		var err error
-		operations[index], err = parseOperation(index, message)
-		if err != nil {
-			return nil, err
-		}
+	operations, err := parseOperations(request.Operations)
+	if err != nil {
+		return nil, err
 	}
 	result, err := s.gateway.writeOperations(ctx, operations, request.Options)
 	if err != nil {
 		return nil, convertError(err)
 	}
 	return &rootdiffv1.WriteResponse{Shard: result.Shard, Epoch: result.Position.Epoch, Generation: result.Position.Generation, Changed: result.Changed}, nil
+}
+
+func parseOperations(messages []*rootdiffv1.Operation) (_ []client.Operation, err error) {
+	operations := make([]client.Operation, len(messages))
+	for index, message := range messages {
+		if operations[index], err = parseOperation(index, message); err != nil {
+			return nil, err
+		}
+	}
+	return operations, nil
 }
 
 func parseOperation(index int, message *rootdiffv1.Operation) (client.Operation, error) {
@@ -153,6 +159,13 @@ func (s storeServer) Locate(ctx context.Context, request *rootdiffv1.LocateReque
 func (s storeServer) Scan(request *rootdiffv1.ScanRequest, stream grpc.ServerStreamingServer[rootdiffv1.ScanResponse]) error {
 	account := s.gateway.budget.OpenAccount(stream.Context(), nil)
 	defer account.Close()
+	if request.Count {
+		recordCount, err := s.gateway.countRecords(stream.Context(), account, request)
+		if err != nil {
+			return convertError(err)
+		}
+		return stream.Send(&rootdiffv1.ScanResponse{Count: &recordCount})
+	}
 	encoder := bulkencode.RecordEncoder{AppendRecord: appendScannedRecord, Write: newSendFunction(stream, account, dataPolicy)}
 	_, err := s.gateway.scanRecords(stream.Context(), account, request, encoder)
 	return convertError(err)

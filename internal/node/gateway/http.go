@@ -50,16 +50,20 @@ var (
 	diffHandlers   = handlersByMethod{http.MethodGet: (*Gateway).serveDiff}
 	rangesHandlers = handlersByMethod{http.MethodGet: (*Gateway).serveRanges, http.MethodPost: (*Gateway).serveRanges}
 	handlersByPath = map[string]handlersByMethod{
-		"/v1/kv":      keyHandlers,
-		"/v1/batch":   {http.MethodPost: (*Gateway).serveBatch},
-		"/v1/scan":    {http.MethodGet: (*Gateway).serveScan},
-		"/v1/history": {http.MethodGet: (*Gateway).serveHistory},
-		"/v1/shards":  {http.MethodGet: (*Gateway).serveShards},
-		"/v1/locate":  {http.MethodGet: (*Gateway).serveLocate},
-		"/v1/watch":   {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
-		"/v1/poll":    {http.MethodPost: (*Gateway).servePoll},
-		"/v1/confirm": {http.MethodPost: (*Gateway).serveConfirm},
-		"/v1/follow":  {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
+		"/v1/kv":         keyHandlers,
+		"/v1/batch":      {http.MethodPost: (*Gateway).serveBatch},
+		"/v1/write-many": {http.MethodPost: (*Gateway).serveWriteMany},
+		"/v1/get-many":   {http.MethodPost: (*Gateway).serveGetMany},
+		"/v1/scan":       {http.MethodGet: (*Gateway).serveScan},
+		"/v1/history":    {http.MethodGet: (*Gateway).serveHistory},
+		"/v1/shards":     {http.MethodGet: (*Gateway).serveShards},
+		"/v1/locate":     {http.MethodGet: (*Gateway).serveLocate},
+		"/v1/watch":      {http.MethodGet: (*Gateway).serveWatch, http.MethodPost: (*Gateway).serveWatch},
+		"/v1/expiry":     {http.MethodGet: (*Gateway).serveListExpiryRules, http.MethodPost: (*Gateway).serveAddExpiryRule, http.MethodDelete: (*Gateway).serveRemoveExpiryRule},
+		"/v1/seek":       {http.MethodPost: (*Gateway).serveSeek},
+		"/v1/poll":       {http.MethodPost: (*Gateway).servePoll},
+		"/v1/confirm":    {http.MethodPost: (*Gateway).serveConfirm},
+		"/v1/follow":     {http.MethodGet: (*Gateway).serveFollow, http.MethodPost: (*Gateway).serveFollow},
 	}
 )
 
@@ -76,6 +80,32 @@ func findRoute(path string) (handlers handlersByMethod, pathArgument string) {
 		}
 	}
 	return handlersByPath[path], ""
+}
+
+// getOperationName returns the name of the equivalent gRPC method in the metrics. request has a route and a handler.
+func getOperationName(request *http.Request) string {
+	name := strings.TrimPrefix(request.URL.Path, "/v1/")
+	switch isKey := strings.HasPrefix(name, "kv"); {
+	case isKey && request.Method == http.MethodPut:
+		return "put"
+	case isKey && request.Method == http.MethodDelete:
+		return "delete"
+	case isKey:
+		return "get"
+	case name == "shards":
+		return "list_shards"
+	case name == "expiry":
+		return map[string]string{http.MethodGet: "list_expiry_rules", http.MethodPost: "add_expiry_rule", http.MethodDelete: "remove_expiry_rule"}[request.Method]
+	case name == "seek":
+		return "seek_consumer"
+	case name == "confirm":
+		return "confirm_cursors"
+	case strings.HasSuffix(name, "/diff"):
+		return "diff"
+	case strings.HasSuffix(name, "/ranges"):
+		return "read_ranges"
+	}
+	return strings.Clone(strings.ReplaceAll(name, "-", "_")) // The meter must not retain the request line.
 }
 
 func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request) {
@@ -96,6 +126,12 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 		e.writeJSON(http.StatusMethodNotAllowed, jsonform.AppendError(nil, newInvalidArgument("method is %s, expected %s", request.Method, methods)))
 		return
 	}
+	startedAt, operation := time.Now(), getOperationName(request)
+	switch operation {
+	case "put", "delete", "batch", "write_many":
+		g.httpWriteCount.Add(1)
+		defer g.httpWriteCount.Add(-1)
+	}
 	err := e.reserveParameters(admission.GetHeaderBytes(request))
 	if err == nil {
 		err = e.query.addEncoded(request.URL.RawQuery)
@@ -103,6 +139,7 @@ func (g *Gateway) serveHTTP(response http.ResponseWriter, request *http.Request)
 	if err == nil {
 		err = handler(g, e)
 	}
+	g.traffic.RecordCall(request.Context(), operation, startedAt, err)
 	if err != nil {
 		e.writeError(auth.ExplainCancellation(request.Context(), err))
 	}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/json"
 	"regexp"
 	"slices"
 	"strings"
@@ -88,41 +87,6 @@ func (e *httpCall) parseCondition(operation *client.Operation) error {
 			return apierror.New(apierror.ConditionFailed, "If-Match is %s, which matches no value: an ETag has 64 hexadecimal digits", match[0])
 		}
 		operation.Condition, operation.ValueHash = client.ConditionValueHash, valueHash
-	}
-	return nil
-}
-
-// jsonCondition holds the condition of a batch operation. The fields are raw because encoding/json decodes
-// null like an absent field.
-type jsonCondition struct {
-	IfAbsent    json.RawMessage `json:"if_absent"`
-	IfPresent   json.RawMessage `json:"if_present"`
-	IfValueHash json.RawMessage `json:"if_value_hash"`
-}
-
-func (j *jsonCondition) parseCondition(operation *client.Operation) error {
-	switch {
-	case j.IfAbsent != nil && j.IfPresent != nil || j.IfValueHash != nil && (j.IfAbsent != nil || j.IfPresent != nil):
-		return newInvalidArgument("expected at most one of if_absent, if_present and if_value_hash")
-	case j.IfAbsent != nil:
-		operation.Condition = client.ConditionAbsent
-		return checkTrue("if_absent", j.IfAbsent)
-	case j.IfPresent != nil:
-		operation.Condition = client.ConditionPresent
-		return checkTrue("if_present", j.IfPresent)
-	case j.IfValueHash != nil:
-		var valueHash *tree.Hash
-		if json.Unmarshal(j.IfValueHash, &valueHash) != nil || valueHash == nil {
-			return newInvalidArgument("if_value_hash is %.80s, expected a string of 64 hexadecimal digits", j.IfValueHash)
-		}
-		operation.Condition, operation.ValueHash = client.ConditionValueHash, *valueHash
-	}
-	return nil
-}
-
-func checkTrue(name string, value json.RawMessage) error {
-	if string(value) != "true" {
-		return newInvalidArgument("%s is %.80s, expected true; omit the field for no condition", name, value)
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -81,6 +82,15 @@ func (q *query) takeOptional(name string) (value string, found bool) {
 
 func (q *query) takeString(name string) string {
 	value, _ := q.takeOptional(name)
+	return value
+}
+
+// takeText is takeString for a string field of a message.
+func (q *query) takeText(name string) string {
+	value := q.takeString(name)
+	if !utf8.ValidString(value) {
+		q.fail("parameter %q is %.80q, expected UTF-8", name, value)
+	}
 	return value
 }
 

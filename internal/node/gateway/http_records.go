@@ -119,72 +119,6 @@ func (g *Gateway) serveWrite(e *httpCall) error {
 	return nil
 }
 
-type jsonOperation struct {
-	jsonform.Record
-	jsonCondition
-	Kind string `json:"kind"`
-}
-
-var operationKindsByName = map[string]client.OperationKind{"put": client.OperationPut, "delete": client.OperationDelete, "check": client.OperationCheck}
-
-func (j *jsonOperation) parse() (operation client.Operation, err error) {
-	operation.Kind = operationKindsByName[j.Kind]
-	if operation.Kind == 0 {
-		return operation, newInvalidArgument("kind is %q, expected put, delete or check", j.Kind)
-	}
-	if err := j.parseCondition(&operation); err != nil {
-		return operation, err
-	}
-	operation.Key, err = j.GetKey()
-	if err != nil {
-		return operation, err
-	}
-	if operation.Kind == client.OperationPut {
-		operation.Value, err = j.GetValue()
-	} else if j.HasValue() {
-		err = newInvalidArgument("%s takes no value", j.Kind)
-	}
-	return operation, err
-}
-
-// skippedValue has size 0, so a slice of it counts the elements of a JSON array without allocating.
-type skippedValue struct{}
-
-func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
-
-func parseBatch(body []byte) ([]client.Operation, error) {
-	var outline struct {
-		Operations []skippedValue `json:"operations"`
-	}
-	err := decodeJSON(body, &outline)
-	if err != nil {
-		return nil, err
-	}
-	err = wire.CheckSize("batch operation count", len(outline.Operations), wire.MaxBatchOperations)
-	if err != nil {
-		return nil, err
-	}
-	var batch struct {
-		Operations []json.RawMessage `json:"operations"`
-	}
-	err = json.Unmarshal(body, &batch)
-	if err != nil {
-		return nil, err
-	}
-	operations := make([]client.Operation, len(batch.Operations))
-	for index, encoded := range batch.Operations {
-		var operation jsonOperation
-		err := decodeJSON(encoded, &operation)
-		if err == nil {
-			operations[index], err = operation.parse()
-		}
-		if err != nil {
-			return nil, newInvalidArgument("operation %d: %s", index, apierror.Convert(err).Message)
-		}
-	}
-	return operations, nil
-}
-
 // decodeJSON refuses unknown and repeated fields, since a condition would otherwise be ignored.
 func decodeJSON(data []byte, target any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
@@ -206,16 +140,11 @@ func (g *Gateway) serveBatch(e *httpCall) error {
 	if err := e.refuseOtherConditionHeaders("a batch takes conditions in its operations"); err != nil {
 		return err
 	}
-	err = auth.GetPrincipal(e.request.Context()).CheckRight(auth.Write)
-	if err != nil {
-		e.discardBody()
-		return err
-	}
-	body, err := e.readBody("request body", maxBatchBodyBytes)
+	body, err := e.readJSONBody(auth.Write, maxBatchBodyBytes)
 	if err != nil {
 		return err
 	}
-	operations, err := parseBatch(body)
+	operations, err := jsonform.ParseBatch(body)
 	if err != nil {
 		return err
 	}

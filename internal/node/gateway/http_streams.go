@@ -36,9 +36,17 @@ func (g *Gateway) serveScan(e *httpCall) error {
 	request := &rootdiffv1.ScanRequest{
 		Prefix: []byte(e.query.takeString("prefix")), AfterKey: []byte(e.query.takeString("after_key")),
 		Limit: e.query.takeNumber("limit", 64), KeysOnly: e.query.takeBool("keys_only"), At: e.query.takeTime("at"),
+		Reverse: e.query.takeBool("reverse"), Count: e.query.takeBool("count"),
 	}
 	e.takeCompression()
 	if err := e.query.finish(); err != nil {
+		return err
+	}
+	if request.Count {
+		recordCount, err := g.countRecords(e.request.Context(), e.account, request)
+		if err == nil {
+			e.writeJSON(http.StatusOK, jsonform.AppendCount(nil, recordCount))
+		}
 		return err
 	}
 	recordCount, err := g.scanRecords(e.request.Context(), e.account, request, bulkencode.RecordEncoder{
@@ -175,8 +183,8 @@ func (q *query) takeFollowRequest() *rootdiffv1.FollowRequest {
 		Shards: q.takeShards(), PartitionIndex: uint32(q.takeNumber("partition_index", 32)), PartitionCount: uint32(q.takeNumber("partition_count", 32)),
 		Prefixes: q.takePrefixes(), FormerPrefixes: q.takeFilter("former_prefix"), KeysOnly: q.takeBool("keys_only"), OldValues: q.takeBool("old_values"),
 		Cursors: q.takeList("cursor"), AllowResnapshot: q.takeBool("allow_resnapshot"), ConsumerName: q.takeString("consumer_name"),
-		Group: q.takeString("group"), Member: q.takeString("member"), KeepAlive: q.takeBool("keep_alive"),
-		StoreCursors: q.takeBool("store_cursors"), FencedSink: q.takeBool("fenced_sink"),
+		Group: q.takeString("group"), Member: q.takeString("member"), RunId: q.takeString("run_id"), KeepAlive: q.takeBool("keep_alive"),
+		StoreCursors: q.takeBool("store_cursors"), FencedSink: q.takeBool("fenced_sink"), StandbyOnly: q.takeBool("standby_only"),
 	}
 }
 

@@ -31,6 +31,8 @@ const (
 	oneShardScanBytes = 2 * longDiffBytes
 	// allShardScanBytes covers two pages of every shard.
 	allShardScanBytes = 32 << 20
+	// countBytes covers the readers of all shards, and the outlines of those that are being counted.
+	countBytes = 2 << 20
 	// streamBytesPerShard covers the state of a watch or follow, with cursors that have up to shortFilterBytes of prefixes.
 	streamBytesPerShard = 384
 	shortFilterBytes    = 64

@@ -29,31 +29,63 @@ func checkPendingBytes(pendingBytes, limitBytes int64) error {
 	return nil
 }
 
+func sumOperationBytes(operations []client.Operation) int {
+	_, byteCount := quota.MeasureOperations(operations)
+	return byteCount
+}
+
+// addPendingWrites counts operations with byteCount bytes of keys and values as unanswered until release, or returns overloaded.
+func (g *Gateway) addPendingWrites(byteCount, operationCount int) (release func(), _ error) {
+	writeBytes, decodedBytes := int64(byteCount), int64(byteCount+operationCount*rpc.DecodedMessageBytes)
+	release = func() {
+		g.pendingWriteBytes.Add(-writeBytes)
+		g.pendingDecodedBytes.Add(-decodedBytes)
+	}
+	err := cmp.Or(checkPendingBytes(g.pendingWriteBytes.Add(writeBytes), maxPendingWriteBytes),
+		checkPendingBytes(g.pendingDecodedBytes.Add(decodedBytes), g.budget.GetLimitBytes()/4*3))
+	if err != nil {
+		release()
+	}
+	return release, err
+}
+
+// admitRate counts operations in the traffic of principal, and charges them to the rate limit of a token.
+func (g *Gateway) admitRate(principal auth.Principal, now time.Time, operations []client.Operation) error {
+	writeCount, byteCount := quota.MeasureOperations(operations)
+	if g.traffic.RecordWrites(principal, writeCount, byteCount); !principal.IsToken {
+		return nil
+	}
+	return g.getRateBucket(principal).Admit(now, writeCount, byteCount)
+}
+
+// waitForTurn admits a request that writes byteCount bytes; see quota.FairShare.
+func (g *Gateway) waitForTurn(ctx context.Context, byteCount int, isWriteBack bool) (endTurn func(), _ error) {
+	principal := auth.GetPrincipal(ctx)
+	if !principal.IsToken || principal.CheckRight(auth.Write) != nil {
+		return func() {}, nil
+	}
+	return g.getFairShare(principal).AdmitRequest(ctx, principal.Name, byteCount, isWriteBack)
+}
+
 // writeOperations requires that the caller has reserved the memory of operations.
 func (g *Gateway) writeOperations(ctx context.Context, operations []client.Operation, options *rootdiffv1.WriteOptions) (client.WriteResult, error) {
 	principal := auth.GetPrincipal(ctx)
 	if err := principal.CheckOperations(operations); err != nil {
 		return client.WriteResult{}, err
 	}
-	var byteCount int64
-	for index := range operations {
-		byteCount += int64(len(operations[index].Key) + len(operations[index].Value))
-	}
-	defer g.pendingWriteBytes.Add(-byteCount)
-	if err := checkPendingBytes(g.pendingWriteBytes.Add(byteCount), maxPendingWriteBytes); err != nil {
+	release, err := g.addPendingWrites(sumOperationBytes(operations), len(operations))
+	if err != nil {
 		return client.WriteResult{}, err
 	}
-	decodedBytes := byteCount + int64(len(operations))*rpc.DecodedMessageBytes
-	defer g.pendingDecodedBytes.Add(-decodedBytes)
-	if err := checkPendingBytes(g.pendingDecodedBytes.Add(decodedBytes), g.budget.GetLimitBytes()/4*3); err != nil {
+	defer release()
+	if err := g.admitRate(principal, time.Now(), operations); err != nil {
 		return client.WriteResult{}, err
 	}
-	if principal.IsToken {
-		writeCount, byteCount := quota.MeasureOperations(operations)
-		if err := g.getRateBucket(principal).Admit(time.Now(), writeCount, byteCount); err != nil {
-			return client.WriteResult{}, err
-		}
+	endTurn, err := g.waitForTurn(ctx, sumOperationBytes(operations), options.GetDepth() > 0)
+	if err != nil {
+		return client.WriteResult{}, err
 	}
+	defer endTurn()
 	writeOptions := []client.WriteOption{client.WithDepth(options.GetDepth())}
 	if key := options.GetIdempotencyKey(); key != "" {
 		writeOptions = append(writeOptions, client.WithIdempotencyKey(key))
@@ -105,19 +137,34 @@ func (g *Gateway) getProvenRecord(ctx context.Context, account *admission.Accoun
 	return record, err
 }
 
-func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, encoder bulkencode.RecordEncoder) (recordCount uint64, err error) {
+// admitScan authorizes request, and reserves byteCount bytes for it.
+func (g *Gateway) admitScan(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, byteCount int) (options client.ScanOptions, err error) {
 	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Read, [][]byte{request.Prefix}); err != nil {
+		return options, err
+	}
+	if err := account.Reserve(ctx, admission.Bulk, byteCount, readReserveTimeout); err != nil {
+		return options, err
+	}
+	options = client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly, Reverse: request.Reverse}
+	options.At, err = g.parseTime(ctx, "at", request.At)
+	return options, err
+}
+
+func (g *Gateway) countRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest) (uint64, error) {
+	options, err := g.admitScan(ctx, account, request, countBytes)
+	if err != nil {
 		return 0, err
 	}
+	return g.client.Count(ctx, options)
+}
+
+func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, encoder bulkencode.RecordEncoder) (recordCount uint64, err error) {
 	byteCount := allShardScanBytes
 	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); isOneShard {
 		byteCount = oneShardScanBytes
 	}
-	if err := account.Reserve(ctx, admission.Bulk, byteCount, readReserveTimeout); err != nil {
-		return 0, err
-	}
-	options := client.ScanOptions{Prefix: request.Prefix, AfterKey: request.AfterKey, Limit: request.Limit, KeysOnly: request.KeysOnly}
-	if options.At, err = g.parseTime(ctx, "at", request.At); err != nil {
+	options, err := g.admitScan(ctx, account, request, byteCount)
+	if err != nil {
 		return 0, err
 	}
 	meter := bulkMeter{scheduler: g.scheduler}

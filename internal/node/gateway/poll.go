@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
@@ -22,7 +24,7 @@ import (
 
 // A poll's cursors alone decide its answer, so any node can serve it. Starting a follow costs a read per shard, though, and a
 // group's member must outlast a request. So the node keeps the follow as a session, which the next poll continues if it
-// has the cursors of the last response.
+// has the cursors of the last response, or the continuation that stands for them.
 
 const defaultPollWait, maxPollWait = 30 * time.Second, 5 * time.Minute
 
@@ -42,10 +44,16 @@ func hasStoredCursors(request *rootdiffv1.FollowRequest) bool {
 	return request.Group != "" && storesCursors(request)
 }
 
+var errNotContinued = apierror.New(apierror.NotFound, "this node does not have the continuation; poll again with the cursors")
+
 // pollBatches returns the encoded batches, and the remaining fields of the response. It may modify request.
-func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowRequest, timeout time.Duration, isJSON bool, encode batchEncoder) ([]byte, *rootdiffv1.PollResponse, error) {
+func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowRequest, continuation string, timeout time.Duration, isJSON bool,
+	encode batchEncoder) ([]byte, *rootdiffv1.PollResponse, error) {
 	if timeout < 0 || timeout > maxPollWait {
 		return nil, nil, newInvalidArgument("wait is %s, expected 0 to %s", timeout, maxPollWait)
+	}
+	if continuation != "" && len(request.Cursors) > 0 {
+		return nil, nil, newInvalidArgument("the poll has both a continuation and cursors, expected at most one of them")
 	}
 	if err := authorizeFollow(ctx, request); err != nil {
 		return nil, nil, err
@@ -61,8 +69,18 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 		}
 		request.Cursors = nil
 	}
-	session := g.parkedPolls.takeSession(computePollKey(ctx, request, isJSON), cursors)
+	if request.Group != "" && request.Member == "" {
+		// A member joins only under an ID that its consumer has, since this response may be lost.
+		account := g.budget.OpenAccount(ctx, nil)
+		defer account.Close()
+		return nil, &rootdiffv1.PollResponse{Assignment: &rootdiffv1.Assignment{Member: generateMemberID(account.FindConnection())}}, nil
+	}
+	key := computePollKey(ctx, request, isJSON)
+	session := g.parkedPolls.takeSession(key, cursors, continuation)
 	for isNew := session == nil; ; isNew = true {
+		if isNew && continuation != "" {
+			return nil, nil, errNotContinued
+		}
 		if isNew {
 			var err error
 			if session, err = g.startPollSession(ctx, request, isJSON, encode); err != nil {
@@ -77,9 +95,10 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 			}
 			continue
 		}
-		// A generated member's next poll has its ID.
-		request.Member = cmp.Or(response.Assignment.GetMember(), request.Member)
-		g.parkedPolls.parkSession(session, computePollKey(ctx, request, isJSON), g.budget.GetLimitBytes())
+		if !hasStoredCursors(request) {
+			response.Continuation = rand.Text()
+		}
+		g.parkedPolls.parkSession(session, key, response.Continuation, g.budget.GetLimitBytes())
 		return batches, response, nil
 	}
 }
@@ -91,7 +110,7 @@ func (s storeServer) Poll(ctx context.Context, request *rootdiffv1.PollRequest) 
 	}
 	// The session must not keep the memory of the message.
 	follow := proto.CloneOf(cmp.Or(request.Follow, new(rootdiffv1.FollowRequest)))
-	batches, response, err := s.gateway.pollBatches(ctx, follow, timeout, false, newBatchMessageEncoder(follow))
+	batches, response, err := s.gateway.pollBatches(ctx, follow, request.Continuation, timeout, false, newBatchMessageEncoder(follow))
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -100,10 +119,10 @@ func (s storeServer) Poll(ctx context.Context, request *rootdiffv1.PollRequest) 
 }
 
 // takeWait accepts a duration such as 500ms, or a number of seconds.
-func (q *query) takeWait() time.Duration {
+func (q *query) takeWait(defaultWait time.Duration) time.Duration {
 	text, found := q.takeOptional("wait")
 	if !found {
-		return defaultPollWait
+		return defaultWait
 	}
 	duration := text
 	if _, err := strconv.ParseFloat(text, 64); err == nil {
@@ -120,20 +139,23 @@ func (g *Gateway) servePoll(e *httpCall) error {
 	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
 		return err
 	}
-	request, timeout := e.query.takeFollowRequest(), e.query.takeWait()
+	request, continuation, timeout := e.query.takeFollowRequest(), e.query.takeString("continuation"), e.query.takeWait(defaultPollWait)
 	if err := e.query.finish(); err != nil {
 		return err
 	}
 	fields := jsonform.Fields{KeysOnly: request.KeysOnly, OldValues: request.OldValues}
-	batches, response, err := g.pollBatches(e.request.Context(), request, timeout, true, func(buffer []byte, batch *client.Batch) []byte {
+	batches, response, err := g.pollBatches(e.request.Context(), request, continuation, timeout, true, func(buffer []byte, batch *client.Batch) []byte {
 		return append(jsonform.AppendBatch(buffer, batch, fields), ',')
 	})
 	if err != nil {
 		return err
 	}
 	defer recycle.RecycleBuffer(batches)
-	body := append(append(make([]byte, 0, len(batches)+128), `{"batches":[`...), bytes.TrimSuffix(batches, []byte(","))...)
+	body := append(append(make([]byte, 0, len(batches)+256), `{"batches":[`...), bytes.TrimSuffix(batches, []byte(","))...)
 	body = strconv.AppendBool(append(body, `],"caught_up":`...), response.CaughtUp)
+	if response.Continuation != "" {
+		body = jsonform.AppendString(append(body, `,"continuation":`...), response.Continuation)
+	}
 	if heartbeat := response.Heartbeat; heartbeat != nil {
 		body = jsonform.AppendHeartbeat(append(body, `,"heartbeat":`...), heartbeat.StaleShards, heartbeat.ElapsedMs, heartbeat.Warning)
 	}

@@ -26,21 +26,22 @@ type parkedSessions struct {
 
 // parkedEntry is the part of a pollSession that parkedSessions.mutex guards.
 type parkedEntry struct {
-	key pollKey
+	key          pollKey
+	continuation string
 	// element is nil unless the session is parked.
 	element     *list.Element
 	parkedBytes int64
 	expiry      *time.Timer
 }
 
-func (p *parkedSessions) parkSession(s *pollSession, key pollKey, budgetBytes int64) {
+func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation string, budgetBytes int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.byKey == nil {
 		p.byKey = map[pollKey][]*pollSession{}
 	}
 	element := p.byAge.PushBack(s)
-	s.parkedEntry = parkedEntry{key, element, s.getParkedBytes(), time.AfterFunc(maxParkedTime, func() {
+	s.parkedEntry = parkedEntry{key, continuation, element, s.getParkedBytes(), time.AfterFunc(maxParkedTime, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if s.element == element {
@@ -64,17 +65,20 @@ func (p *parkedSessions) removeSession(s *pollSession) *pollSession {
 	return s
 }
 
-// takeSession returns the session that a poll with cursors continues, or nil. It closes a member's session that the poll
-// does not continue, since the new one has the same ID.
-func (p *parkedSessions) takeSession(key pollKey, cursors []string) *pollSession {
+// takeSession returns the session that a poll with cursors or a continuation continues, or nil. It closes a member's session that a poll
+// with cursors does not continue, since the new one has the same ID.
+func (p *parkedSessions) takeSession(key pollKey, cursors []string, continuation string) *pollSession {
 	cursorSet := make(map[client.Cursor]bool, len(cursors))
 	for _, cursor := range cursors {
 		cursorSet[client.Cursor(cursor)] = true
 	}
 	p.mutex.Lock()
 	for _, s := range slices.Backward(p.byKey[key]) {
-		isContinued := s.isContinuedBy(cursorSet)
-		if !isContinued && s.request.Group == "" {
+		isContinued := s.continuation == continuation
+		if continuation == "" {
+			isContinued = s.isContinuedBy(cursorSet)
+		}
+		if !isContinued && (s.request.Group == "" || continuation != "") {
 			continue
 		}
 		p.removeSession(s)

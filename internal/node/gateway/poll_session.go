@@ -52,6 +52,7 @@ type pollSession struct {
 	// isCaughtUp has each shard that has had a batch, of shardCount. That is -1 before a group's first assignment.
 	isCaughtUp map[uint32]bool
 	shardCount int
+	assignment *rootdiffv1.Assignment
 	// hasBacklog is nil while no follower runs. wasCaughtUp is what the last response said.
 	hasBacklog  func() bool
 	wasCaughtUp bool
@@ -126,8 +127,6 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	if isFirst {
 		s.waitUntil(ctx, s.startedAt.Add(firstRoundTimeout), func() bool { return len(s.isCaughtUp) >= s.shardCount && s.shardCount >= 0 })
 	}
-	// A generated member has no ID to continue with before its first assignment.
-	s.waitUntil(ctx, s.startedAt.Add(maxPollWait), func() bool { return s.shardCount >= 0 })
 	if isFirst || s.wasCaughtUp {
 		s.waitUntil(ctx, deadline, func() bool { return s.hasNews })
 	} else {
@@ -146,7 +145,8 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	if s.hasEnded() && !s.hasNews {
 		return nil, nil, s.err
 	}
-	response.CaughtUp = s.wasCaughtUp
+	// Each response has the assignment, since a poll's cursors do not show that one without batches was lost.
+	response.CaughtUp, response.Assignment = s.wasCaughtUp, s.assignment
 	if time.Since(s.heartbeatAt) <= maxHeartbeatAge {
 		response.Heartbeat, s.heartbeatAt = s.heartbeat, time.Time{}
 		response.Heartbeat.Warning, s.warning = s.warning, ""
@@ -248,7 +248,7 @@ func (s *pollSession) appendBatch(ctx context.Context, batch *client.Batch) erro
 
 func (s *pollSession) appendAssignment(ctx context.Context, assignment *rootdiffv1.Assignment) error {
 	return s.updateResponse(ctx, func() {
-		s.response.Assignment, s.hasNews, s.shardCount = assignment, true, len(assignment.Shards)
+		s.assignment, s.hasNews, s.shardCount = assignment, true, len(assignment.Shards)
 		clear(s.isCaughtUp)
 		if !hasStoredCursors(s.request) {
 			maps.DeleteFunc(s.cursors, func(shard uint32, _ client.Cursor) bool { return !slices.Contains(assignment.Shards, shard) })

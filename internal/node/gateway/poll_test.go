@@ -26,9 +26,10 @@ type polledBatch struct {
 }
 
 type pollResponse struct {
-	Batches    []polledBatch
-	CaughtUp   bool `json:"caught_up"`
-	Assignment *struct {
+	Batches      []polledBatch
+	CaughtUp     bool `json:"caught_up"`
+	Continuation string
+	Assignment   *struct {
 		Shards []uint32
 		Member string
 	}
@@ -173,6 +174,45 @@ func testPollOfMemberHonorsRewoundCursors(t *testing.T, f *fixture) {
 		restarted.applyResponse(t, restarted.sendPoll(f, "100ms"))
 	}
 	require.Equal(t, expected, restarted.contents)
+}
+
+func testPollSurvivesALostFirstResponse(t *testing.T, f *fixture) {
+	expected := map[string]string{}
+	f.putPolledValues(expected, "first-lost/", 20, "value")
+	p := newPoller(url.Values{"prefix": {"first-lost/"}, "group": {"first-lost"}})
+	p.hasStoredCursors = true
+	lost := p.sendPoll(f, "1s")
+	require.Empty(t, lost.Batches)
+	require.False(t, lost.CaughtUp)
+	p.pollUntil(expected, f)
+	require.NotEqual(t, lost.Assignment.Member, p.parameters.Get("member"))
+	// Any response may be the first that arrives.
+	for range 2 {
+		response := p.sendPoll(f, "0")
+		p.applyResponse(t, response)
+		require.Len(t, response.Assignment.Shards, shardCount)
+	}
+}
+
+func testPollContinuation(t *testing.T, f *fixture) {
+	p, expected := newPoller(url.Values{"prefix": {"continued/"}}), map[string]string{}
+	continuation := ""
+	for round := range 3 {
+		f.putPolledValues(expected, "continued/", 20, fmt.Sprint(round))
+		for !maps.Equal(expected, p.contents) {
+			var response pollResponse
+			require.NoError(t, json.Unmarshal([]byte(f.send("POST /v1/poll", "prefix=continued/&wait=1&continuation="+continuation).readText()), &response))
+			if continuation != "" {
+				f.send("POST /v1/poll", "prefix=continued/&continuation="+continuation).requireError(http.StatusNotFound, "not_found")
+			}
+			p.applyResponse(t, response)
+			continuation = response.Continuation
+		}
+	}
+	f.send("POST /v1/poll", "prefix=other/&continuation="+continuation).requireError(http.StatusNotFound, "not_found")
+	f.send("POST /v1/poll", "prefix=continued/&cursor="+p.cursors[0]+"&continuation="+continuation).requireError(http.StatusBadRequest, "invalid_argument")
+	f.putPolledValues(expected, "continued/", 20, "with cursors")
+	p.pollUntil(expected, f)
 }
 
 func testPollOverGRPC(t *testing.T, f *fixture) {

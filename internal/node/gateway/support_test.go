@@ -42,10 +42,15 @@ func TestGateway(t *testing.T) {
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
 		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
+		"ReportReplacement":               testReportReplacement,
 		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges, "ReadsOfThePast": testReadsOfThePast,
 		"PollSkipsStates": testPollSkipsStates, "PollSurvivesLostResponsesAndOtherNodes": testPollSurvivesLostResponsesAndOtherNodes, "PollOverGRPC": testPollOverGRPC,
 		"PollOfMemberHonorsRewoundCursors": testPollOfMemberHonorsRewoundCursors,
-		"GRPCColumns":                      testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
+		"PollSurvivesALostFirstResponse":   testPollSurvivesALostFirstResponse, "PollContinuation": testPollContinuation,
+		"WriteManyHasAResultPerWrite": testWriteManyHasAResultPerWrite, "ManyIsRefusedWhole": testManyIsRefusedWhole,
+		"ManyOverGRPCKeepsTheOrder": testManyOverGRPCKeepsTheOrder, "ReverseScansAndCountsMatchAModel": testReverseScansAndCountsMatchAModel,
+		"ExpiryRules": testExpiryRules, "Seek": testSeek,
+		"GRPCColumns": testGRPCColumns, "Authorization": testAuthorization, "NeverReadingWatcherIsDisconnected": testNeverReadingWatcherIsDisconnected,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, newFixture(t, embedded, auth.Unrestricted)) })
 	}
@@ -78,7 +83,7 @@ func newGateway(embedded *client.Client) *gateway.Gateway {
 		topology, _ := embedded.GetTopology(context.Background()) // A node without a cluster has none either.
 		return topology
 	}
-	return gateway.New(gateway.Config{Client: embedded, GetTopology: getTopology, Budget: budget, Scheduler: admission.NewScheduler(context.Background(), nil, 2)})
+	return gateway.New(gateway.Config{Client: embedded, GetTopology: getTopology, Budget: budget, Scheduler: admission.NewScheduler(context.Background(), nil, 2, nil)})
 }
 
 func newFixture(t *testing.T, embedded *client.Client, principal auth.Principal) *fixture {

@@ -120,7 +120,12 @@ func (d *draft) setNodeState(id uint32, state rootdiffv1.NodeState) error {
 	if record.IsLost {
 		return apierror.New(apierror.ConditionFailed, "node %d was declared lost, and is removed as soon as other nodes have its replicas", id)
 	}
-	if remaining := countActiveNodes(d.ClusterState) - 1; record.State == nodeActive && remaining < int(d.Config.ReplicaCount) {
+	site := getSite(record.Node)
+	switch remaining := countActiveSiteNodes(d.ClusterState, site) - 1; {
+	case record.State != nodeActive:
+	case site == d.Config.StandbySite && remaining == 0:
+		return apierror.New(apierror.ConditionFailed, `node %d is the last active node of the standby site; add a node, or run "rootdiff cluster set --standby-site=" first`, id)
+	case site == getPrimarySite(d.ClusterState) && remaining < int(d.Config.ReplicaCount):
 		return apierror.New(apierror.ConditionFailed, "without node %d, %d active nodes would remain for %d replicas; add a node first",
 			id, remaining, d.Config.ReplicaCount)
 	}
@@ -171,8 +176,11 @@ func (l *leader) setConfig(ctx context.Context, request *rootdiffv1.SetConfigReq
 		config := proto.CloneOf(d.Config)
 		config.RetentionMs = cmp.Or(request.RetentionMs, config.RetentionMs)
 		config.RepairGraceMs = cmp.Or(request.RepairGraceMs, config.RepairGraceMs)
-		if err := checkDurations(config); err != nil {
+		if err := cmp.Or(checkDurations(config), checkStandbySite(d.ClusterState, request.GetStandbySite())); err != nil {
 			return err
+		}
+		if request.StandbySite != nil {
+			config.StandbySite = *request.StandbySite
 		}
 		if config.RetentionMs > d.Config.RetentionMs {
 			// No root comes back.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,6 +68,7 @@ type Agent struct {
 	lastContactAt atomic.Pointer[time.Time]
 	tokenLease    tokenLease
 	rateLimiter   *quota.Limiter
+	fairShare     *quota.FairShare
 	confirmation  stateConfirmation
 	fence         fenceState
 
@@ -90,6 +92,7 @@ func NewAgent(config Config) (*Agent, error) {
 		config: config, directory: directory{config.FS, config.Directory}, processID: rand.Uint64(), startedAt: time.Now(), leaderCalls: leaderCalls{started: make(chan struct{}, 1)},
 		addressHints: map[uint32]*peerpb.AddressHint{}, membershipDamaged: make(chan struct{}, 1), rateLimiter: quota.NewLimiter(),
 	}
+	a.fairShare = quota.NewFairShare(a.rateLimiter, runtime.GOMAXPROCS(0))
 	if err := a.directory.create(); err != nil {
 		return nil, err
 	}
@@ -145,6 +148,8 @@ func (a *Agent) Start(host *multiraft.Host) error {
 	a.startWorker(a.runSyncLoop)
 	a.startWorker(a.runGossipLoop)
 	a.startWorker(a.runRateReports)
+	a.startWorker(a.runActivityReports)
+	a.startWorker(a.runLostStandbyChecks)
 	return nil
 }
 
@@ -183,6 +188,7 @@ func (a *Agent) ResolveAddress(nodeID uint32) (address string, found bool) {
 // Stats returns the agent's gauges.
 func (a *Agent) Stats() Stats {
 	stats := Stats{TopologyVersion: a.GetTopology().GetVersion(), FormatVersion: getFormatVersion(a.getState()), SyncAge: time.Since(*a.lastSyncedAt.Load())}
+	stats.StandbyLag, _ = a.measureStandbyLag()
 	if l := a.leader.Load(); l != nil {
 		l.addStats(&stats)
 	}
@@ -237,5 +243,5 @@ func (a *Agent) reportFatal(err error) { a.fatalOnce.Do(func() { a.config.OnFata
 
 // describeSelf returns this node as it should be registered.
 func (a *Agent) describeSelf(id uint32) *rootdiffv1.Node {
-	return &rootdiffv1.Node{Id: id, GrpcAddress: a.config.GRPCAddress, HttpAddress: a.config.HTTPAddress, Zone: a.config.Zone}
+	return &rootdiffv1.Node{Id: id, GrpcAddress: a.config.GRPCAddress, HttpAddress: a.config.HTTPAddress, Zone: a.config.Zone, Site: a.config.Site}
 }

@@ -50,7 +50,7 @@ func (a *Agent) runApplyLoop() {
 			}
 		}
 		for _, record := range selectNewer(listGroups(state), a.hostVersion.Load()) {
-			a.host.Load().SetDesiredNodes(record.Group, record.Version, record.Placement.NodeIds)
+			a.host.Load().SetDesiredNodes(record.Group, record.Version, record.Placement.NodeIds, record.StandbyNodeIds...)
 		}
 		a.hostVersion.Store(state.Version)
 		select {
@@ -77,7 +77,7 @@ func mustSave(saved, state *peerpb.ClusterState, self uint32) bool {
 		}
 	}
 	for _, record := range selectNewer(state.Shards, saved.Version) {
-		if isHostedOn(record, self) || isHostedOn(saved.Shards[record.Group], self) {
+		if hasReplicaOn(record, self) || hasReplicaOn(saved.Shards[record.Group], self) {
 			return true
 		}
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
+// errMisdirected lacks IsMisdirected, since it may be passed on to a caller whose own connection is right.
+var errMisdirected = apierror.New(apierror.Unavailable, "the node's address leads to another node")
+
 // shortenDeadline returns a context that ends after limit, and early enough to leave the caller of ctx
 // time to receive a partial result or the reason for a timeout.
 func shortenDeadline(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
@@ -35,7 +38,11 @@ func call[Response any](ctx context.Context, pool *rpc.Pool, address string, tim
 	defer cancel()
 	response := new(Response)
 	if err := connection.Invoke(ctx, method, request, response); err != nil {
-		return nil, apierror.Convert(err)
+		failure := apierror.Convert(err)
+		if failure.IsMisdirected {
+			return nil, errMisdirected
+		}
+		return nil, failure
 	}
 	return response, nil
 }

@@ -18,7 +18,7 @@ type Config struct {
 	Directory string
 	// GRPCAddress and HTTPAddress are the advertised addresses.
 	GRPCAddress, HTTPAddress string
-	Zone                     string
+	Zone, Site               string
 	// Release is the version of the program.
 	Release string
 	// JoinAddresses may include GRPCAddress.
@@ -50,6 +50,8 @@ type Load struct {
 	FreeDiskBytes, TotalDiskBytes uint64
 	// IsDiskFull is true while the node refuses writes for lack of space.
 	IsDiskFull bool
+	// DiskWait is the age of the oldest file operation that has not returned.
+	DiskWait time.Duration
 	// HealthProblem says why the node is unhealthy, or is empty.
 	HealthProblem   string
 	SubscriberCount int
@@ -74,6 +76,8 @@ type Stats struct {
 	// SyncAge is the time since the metadata leader last answered this node, or since it started.
 	SyncAge          time.Duration
 	IsMetadataLeader bool
+	// StandbyLag is the age of this node's most outdated standby replica, or on the metadata leader that of any node's.
+	StandbyLag time.Duration
 
 	// HasClusterStats is true on the metadata leader once the nodes have had time to report. The remaining fields require it.
 	HasClusterStats                                                   bool

@@ -127,7 +127,8 @@ func (l *leader) runController() {
 // describeMember returns the part of a node's description that needs no report.
 func describeMember(record *peerpb.NodeRecord) planner.Node {
 	host, _, _ := net.SplitHostPort(record.Node.GrpcAddress)
-	return planner.Node{ID: record.Node.Id, Zone: record.Node.Zone, Host: host, IsDraining: record.State != nodeActive}
+	site := getSite(record.Node)
+	return planner.Node{ID: record.Node.Id, Site: site, Zone: site + "/" + record.Node.Zone, Host: host, IsDraining: record.State != nodeActive}
 }
 
 // GetLocation returns the zone and the host of a node, which are empty if it is unknown. It takes no lock.
@@ -142,7 +143,7 @@ func (a *Agent) GetLocation(nodeID uint32) membership.Location {
 
 func limitMetadataVoters(state *peerpb.ClusterState) int {
 	var nodes []planner.Node
-	for _, record := range listMembers(state) {
+	for _, record := range listSiteMembers(state, getPrimarySite(state)) {
 		nodes = append(nodes, describeMember(record))
 	}
 	return planner.LimitMetadataVoters(nodes, int(state.Config.GetReplicaCount()))
@@ -174,9 +175,11 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		}
 		node.IsDiskLow, node.LacksCopySpace, node.IsDiskFull = isDiskLow(h.report), lacksCopySpace(h.report), h.report.GetIsDiskFull()
 		node.IsUnhealthy = h.report.GetHealthProblem() != ""
-		if node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay {
+		switch {
+		case l.agent.IsRemote(id): // The silence of another site says nothing about this leader.
+		case node.Health == planner.Live && now.Sub(h.receivedAt) < parentHedgeDelay:
 			liveCount++
-		} else if node.Health != planner.Dead {
+		case node.Health != planner.Dead:
 			silentCount++
 		}
 		silenceTimeout := livenessTimeout
@@ -189,6 +192,10 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 		node.IsReconnecting = node.Health == planner.Down && now.Sub(h.receivedAt) < livenessTimeout
 		if node.Health == planner.Live && len(state.Shards) > 0 && !h.report.HasBootstrapped {
 			node.Health = planner.Unknown
+		}
+		// A node whose disk hangs still reports, but adds nothing to a quorum.
+		if node.Health == planner.Live && h.report.DiskWaitMs >= max(state.Config.RepairGraceMs, uint64(livenessTimeout.Milliseconds())) {
+			node.Health = planner.Dead
 		}
 		nodes = append(nodes, node)
 	}
@@ -207,13 +214,14 @@ func (l *leader) describeNodes(state *peerpb.ClusterState, now time.Time) []plan
 func describeGroup(record *peerpb.PlacementRecord, observed groupObservation) planner.Group {
 	group := planner.Group{
 		Nodes: record.Placement.NodeIds, Leaving: record.Placement.LeavingNodeIds, Targets: record.TargetNodeIds,
+		Standby: record.StandbyNodeIds, HasStandbyCopy: record.HasStandbyCopy,
 		WriteRate: observed.writeRate, SustainedWriteRate: observed.sustainedWriteRate,
 	}
 	if leader := observed.leader; leader != nil {
 		group.Report = &planner.Report{
 			Leader: observed.leaderID, Voters: leader.Voters, Learners: leader.Learners, CaughtUp: leader.CaughtUp, CaughtUpLearners: leader.CaughtUpLearners,
-			Incomplete: slices.Collect(maps.Keys(observed.historyProblems)),
-			IsCurrent:  observed.leaderStateVersion >= record.Version && len(leader.OutgoingVoters) == 0,
+			DiskBytes: leader.DiskBytes, Incomplete: slices.Collect(maps.Keys(observed.historyProblems)),
+			IsCurrent: observed.leaderStateVersion >= record.Version && len(leader.OutgoingVoters) == 0,
 		}
 	}
 	return group
@@ -229,7 +237,7 @@ func computeMeanPeakRate(shards []*peerpb.PlacementRecord, observations map[mult
 
 // planRound is one round of the controller.
 func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
-	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds}
+	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds, PrimarySite: getPrimarySite(d.ClusterState), StandbySite: d.Config.StandbySite}
 	if len(d.Shards) == 0 {
 		d.placeShards(slices.Clone(cluster.Nodes))
 		if len(d.Shards) == 0 {
@@ -288,7 +296,8 @@ func (l *leader) adoptGroup(d *draft, old *peerpb.PlacementRecord, planned plann
 	if record := getPlacementRecord(d.ClusterState, old.Group); record != old && len(planned.Leaving) > 0 {
 		record.TargetNodeIds = planned.Targets
 	}
-	return len(planned.Leaving) > 0 && planned.Report != nil
+	d.setStandby(getPlacementRecord(d.ClusterState, old.Group), planned.Standby, planned.HasStandbyCopy)
+	return planned.Report != nil && (len(planned.Leaving) > 0 || planned.IsCopyingToStandby)
 }
 
 func (l *leader) finishRemovals(d *draft) {

@@ -40,6 +40,8 @@ type fenceState struct {
 	mutex sync.Mutex
 	// forceCount is the number of running calls of ForceGroups.
 	forceCount atomic.Int32
+	// keepsStandbyEntries is the KeepsStandbyRoots of the metadata group's latest force on this node.
+	keepsStandbyEntries atomic.Bool
 	// exchangeAddresses has the addresses with which an exchange runs, or has ended within fenceExchangeInterval.
 	exchangeAddresses sync.Map
 }
@@ -110,7 +112,7 @@ func (s peerService) ExchangeFence(_ context.Context, request *peerpb.FenceExcha
 	return s.agent.describeFence(), nil
 }
 
-// adoptFence ignores a sender that is lost. If both sides of a partition were recovered, each therefore continues alone.
+// adoptFence ignores a sender that is lost. If both sides of a partition were recovered, each continues alone unless isOverruled.
 func (a *Agent) adoptFence(senderID uint32, received *peerpb.RecoveryFence) error {
 	a.fence.mutex.Lock()
 	defer a.fence.mutex.Unlock()
@@ -135,8 +137,24 @@ func (a *Agent) adoptFence(senderID uint32, received *peerpb.RecoveryFence) erro
 
 // isExcluded reports whether fence is later than current, and does not list the disk of identity.
 func isExcluded(fence, current *peerpb.RecoveryFence, identity *Identity) bool {
+	return fence.GetEpoch() > current.GetEpoch() && !isSurvivor(fence, identity)
+}
+
+func isSurvivor(fence *peerpb.RecoveryFence, identity *Identity) bool {
 	diskID, isListed := fence.GetSurvivors()[identity.NodeID]
-	return fence.GetEpoch() > current.GetEpoch() && (!isListed || diskID != identity.DiskID)
+	return isListed && diskID == identity.DiskID
+}
+
+// isLostStandby reports whether fence has lost a node that was outside the primary site.
+func isLostStandby(fence *peerpb.RecoveryFence, nodeID uint32) bool {
+	return slices.Contains(fence.GetLostNodeIds(), nodeID) && !slices.Contains(fence.GetLostPrimaryNodeIds(), nodeID)
+}
+
+// isOverruled reports whether senderID, which current has lost as a standby node, has since replaced the primary site of identity.
+// The removal of a standby site yields to a failover, in whichever order they ran, so the result depends on no clock.
+func isOverruled(senderID uint32, received, current *peerpb.RecoveryFence, identity *Identity) bool {
+	return isLostStandby(current, senderID) && !isSurvivor(received, identity) &&
+		slices.ContainsFunc(received.GetLostPrimaryNodeIds(), func(id uint32) bool { return !slices.Contains(current.LostNodeIds, id) })
 }
 
 func newExcludedError(nodeID uint32) error {
@@ -157,6 +175,7 @@ func mergeFences(current, received *peerpb.RecoveryFence) *peerpb.RecoveryFence 
 	merged := &peerpb.RecoveryFence{
 		Epoch: later.Epoch + 1, Survivors: maps.Clone(later.Survivors),
 		LostNodeIds: lostIDs, ReplacedNodeIds: uniteIDs(earlier.ReplacedNodeIds, later.ReplacedNodeIds),
+		LostPrimaryNodeIds: uniteIDs(earlier.LostPrimaryNodeIds, later.LostPrimaryNodeIds),
 	}
 	maps.DeleteFunc(merged.Survivors, func(id uint32, _ uint64) bool { return slices.Contains(lostIDs, id) })
 	return merged
@@ -189,6 +208,7 @@ func (d *draft) markLostNodes(fence *peerpb.RecoveryFence) {
 			if lost.State != nodeRemoved {
 				lost.State = nodeRemoving
 			}
+			d.replaceLostSites()
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -79,5 +80,10 @@ func tryLeader[Request, Response any](ctx context.Context, a *Agent, timeout tim
 	if !waitUntilConnected(ctx, connection) {
 		return nil, errNotLeader
 	}
-	return call[Response](metadata.NewOutgoingContext(ctx, metadata.Pairs(forwardedHeader, clusterID)), a.pool, address, timeout, method, request)
+	ctx = rpc.WithNodeID(rpc.WithClusterID(metadata.NewOutgoingContext(ctx, metadata.Pairs(forwardedHeader, clusterID)), state.ClusterId), leaderID)
+	response, err := call[Response](ctx, a.pool, address, timeout, method, request)
+	if errors.Is(err, errMisdirected) {
+		return nil, errNotLeader
+	}
+	return response, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 const (
@@ -107,7 +108,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 			continue
 		}
 		calls.Go(func() {
-			response, err := callOnce[peerpb.FetchStateResponse](a.ctx, a, address, gossipTimeout, peerpb.Placement_FetchState_FullMethodName, request)
+			response, err := callOnce[peerpb.FetchStateResponse](rpc.WithNodeID(a.ctx, id), a, address, gossipTimeout, peerpb.Placement_FetchState_FullMethodName, request)
 			if errors.Is(err, apierror.ConditionFailed) {
 				a.reportFatal(err)
 			}
@@ -118,7 +119,7 @@ func (a *Agent) fetchStates(nodeIDs ...uint32) uint32 {
 				a.publishState(mergeDelta(base, response.Delta))
 			}
 			a.lastContactAt.Store(&sentAt)
-			a.tokenLease.recordAnswer(a.getState(), id, response.HasLeader, sentAt)
+			a.tokenLease.recordAnswer(a.getState(), request.NodeId, id, response.HasLeader, sentAt)
 			if response.HasLeader {
 				sourceID.Store(id)
 			}

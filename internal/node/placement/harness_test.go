@@ -46,7 +46,7 @@ type testNode struct {
 	address string
 	// listenAddress differs from address for a node that advertises an address that is not its own.
 	listenAddress string
-	zone          string
+	site, zone    string
 	seeds         []string
 	clusterID     [16]byte
 	fs            *vfs.MemFS
@@ -256,7 +256,7 @@ func (n *testNode) start() *testNode {
 		getLoad = func() Load { return Load{} }
 	}
 	agent, err := NewAgent(Config{
-		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Zone: n.zone, JoinAddresses: n.seeds, ClusterID: n.clusterID,
+		FS: n.fs, Directory: "/placement", GRPCAddress: n.address, Site: n.site, Zone: n.zone, JoinAddresses: n.seeds, ClusterID: n.clusterID,
 		DialOptions:    []grpc.DialOption{grpc.WithContextDialer(c.faults.meterDialer(ownAddress, dial))},
 		GetHeldBytes:   func(uint32, uint64, uint64) uint64 { return 0 },
 		GetSlotVersion: func(uint32) (uint64, uint64) { return n.agent.getState().Holds.GetVersion(), 0 },

@@ -78,6 +78,24 @@ func TestMemberCannotTakeRunningMembersAddress(t *testing.T) {
 	}
 }
 
+func TestMemberCannotTakeAliasOfRunningMembersAddress(t *testing.T) {
+	for name, reachableAddresses := range map[string][]string{"found_by_the_node": nil, "found_by_the_leader": {"node0"}} {
+		t.Run(name, func(t *testing.T) {
+			runInBubble(t, func(t *testing.T) {
+				c := startCluster(t, 3, newSmallConfig())
+				node := c.nodes[2]
+				node.stop()
+				c.mutex.Lock()
+				c.listeners["alias"] = c.listeners["node1"]
+				c.mutex.Unlock()
+				node.address, node.listenAddress, node.reachableAddresses = "alias", "node2", reachableAddresses
+				require.ErrorContains(t, node.start().waitForFailure(), "is already running at alias")
+				require.Equal(t, "node2", c.getStatus().Nodes[node.getID()-1].GrpcAddress)
+			})
+		})
+	}
+}
+
 func TestStoredIdentityImpliesNonEmptyLog(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t)
@@ -214,4 +232,22 @@ func TestOnlyDamageAdvisesEmptyingTheDirectory(t *testing.T) {
 	}
 	require.NotContains(t, getStartError(unreadableFS{disk.fs, "/placement/membership"}), advice)
 	require.Contains(t, getStartError(disk.fs), advice)
+}
+
+func TestReplacedProcessExitsWhenItReconnects(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 4, newSmallConfig())
+		replaced := c.nodes[3]
+		replaced.stop()
+		successor := c.newNode()
+		successor.address, successor.zone = replaced.address, replaced.zone
+		successor.start().waitUntilRunning()
+		require.Equal(t, replaced.getID(), successor.getID())
+
+		// It cannot reach its own address, so it passes the check of its start, as one that has never stopped.
+		replaced.listenAddress, replaced.reachableAddresses = "elsewhere", []string{"node0", "node1", "node2"}
+		require.ErrorContains(t, replaced.start().waitForFailure(), "is already running at node3")
+		require.Equal(t, successor.agent.GetIdentity().DiskID, getNode(c.nodes[0].agent.getState(), successor.getID()).DiskId)
+		require.Empty(t, successor.failures)
+	})
 }

@@ -61,6 +61,7 @@ func normalizeInitRequest(request *rootdiffv1.InitRequest) (*rootdiffv1.InitRequ
 		ReplicaCount:  cmp.Or(request.Config.GetReplicaCount(), DefaultReplicaCount),
 		RetentionMs:   cmp.Or(request.Config.GetRetentionMs(), uint64(DefaultRetention.Milliseconds())),
 		RepairGraceMs: cmp.Or(request.Config.GetRepairGraceMs(), uint64(DefaultRepairGrace.Milliseconds())),
+		PrimarySite:   request.Config.GetPrimarySite(),
 	}
 	nodeCount := cmp.Or(request.NodeCount, config.ReplicaCount)
 	switch {
@@ -73,7 +74,7 @@ func normalizeInitRequest(request *rootdiffv1.InitRequest) (*rootdiffv1.InitRequ
 	case nodeCount < config.ReplicaCount:
 		return nil, apierror.New(apierror.InvalidArgument, "node count is %d, expected at least the replica count %d", nodeCount, config.ReplicaCount)
 	}
-	return &rootdiffv1.InitRequest{Config: config, NodeCount: nodeCount, RequestId: cmp.Or(request.RequestId, cryptorand.Text())}, checkDurations(config)
+	return &rootdiffv1.InitRequest{Config: config, NodeCount: nodeCount, RequestId: cmp.Or(request.RequestId, cryptorand.Text())}, cmp.Or(checkDurations(config), wire.ValidateSite(config.PrimarySite))
 }
 
 func (s adminService) Init(ctx context.Context, request *rootdiffv1.InitRequest) (*rootdiffv1.InitResponse, error) {
@@ -159,7 +160,7 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	diskID := rand.Uint64()
 	state := &draft{ClusterState: &peerpb.ClusterState{
 		ClusterId: make([]byte, len(Identity{}.ClusterID)), Version: foundingVersion, FormatVersion: wire.LatestFormatVersion,
-		Config: request.Config, InitialNodeCount: request.NodeCount, InitRequestId: request.RequestId, VersionBase: uint64(max(time.Now().UnixMicro(), 0)),
+		Config: inheritPrimarySite(request.Config, a.config.Site), InitialNodeCount: request.NodeCount, InitRequestId: request.RequestId, VersionBase: uint64(max(time.Now().UnixMicro(), 0)),
 		Nodes: []*peerpb.NodeRecord{{Version: foundingVersion, Node: a.describeSelf(nodeID), State: nodeActive, DiskId: diskID}},
 	}}
 	_, _ = cryptorand.Read(state.ClusterId) // It never fails.
@@ -168,11 +169,19 @@ func (a *Agent) tryFounding(ctx context.Context, request *rootdiffv1.InitRequest
 	return true, nil
 }
 
+// inheritPrimarySite returns a copy of config that has site unless it names one.
+func inheritPrimarySite(config *rootdiffv1.ClusterConfig, site string) *rootdiffv1.ClusterConfig {
+	config = proto.CloneOf(config)
+	config.PrimarySite = cmp.Or(config.PrimarySite, site)
+	return config
+}
+
 // completeInit adopts the request's settings if the shards are not placed yet, and waits until the cluster is ready.
 func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitRequest) (*rootdiffv1.InitResponse, error) {
 	err := l.mutate(ctx, func(d *draft) error {
 		if len(d.Shards) == 0 {
-			d.Config, d.InitialNodeCount, d.InitRequestId, d.isChanged = request.Config, request.NodeCount, request.RequestId, true
+			d.Config = inheritPrimarySite(request.Config, d.Config.PrimarySite)
+			d.InitialNodeCount, d.InitRequestId, d.isChanged = request.NodeCount, request.RequestId, true
 		}
 		return checkInitPending(d.ClusterState, request)
 	})
@@ -183,7 +192,7 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 	defer l.initCallCount.Add(-1)
 	for {
 		state := l.agent.getState()
-		if err := checkInitPending(state, request); err != nil && (!proto.Equal(state.Config, request.Config) || state.InitialNodeCount < request.NodeCount) {
+		if err := checkInitPending(state, request); err != nil && (!proto.Equal(state.Config, inheritPrimarySite(request.Config, state.Config.PrimarySite)) || state.InitialNodeCount < request.NodeCount) {
 			return nil, err
 		}
 		reason := describeInitWait(state, l.getReports(time.Now()))
@@ -201,6 +210,9 @@ func (l *leader) completeInit(ctx context.Context, request *rootdiffv1.InitReque
 
 // describeInitWait returns why a new cluster is not ready, or "" if it is.
 func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
+	if count := countActiveNodes(state); len(state.Shards) == 0 && len(reports) >= int(state.InitialNodeCount) && count < int(state.Config.ReplicaCount) {
+		return fmt.Sprintf("waiting for nodes: primary site %s has %d of %d", getPrimarySite(state), count, state.Config.ReplicaCount)
+	}
 	if len(state.Shards) == 0 {
 		return fmt.Sprintf("waiting for nodes: %d of %d have joined and are live", len(reports), state.InitialNodeCount)
 	}
@@ -225,7 +237,9 @@ func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
 // placeShards creates the shard map once enough nodes are live, and assigns each disk its initial replicas.
 func (d *draft) placeShards(nodes []planner.Node) {
 	nodes = slices.DeleteFunc(nodes, func(node planner.Node) bool { return node.Health != planner.Live || node.IsDraining })
-	if len(nodes) < int(d.InitialNodeCount) {
+	liveCount := len(nodes)
+	nodes = slices.DeleteFunc(nodes, func(node planner.Node) bool { return node.Site != getPrimarySite(d.ClusterState) })
+	if liveCount < int(d.InitialNodeCount) || len(nodes) < int(d.Config.ReplicaCount) {
 		return
 	}
 	for index := range nodes {

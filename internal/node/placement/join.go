@@ -181,13 +181,17 @@ func findNodeByAddress(state *peerpb.ClusterState, address string) uint32 {
 }
 
 func isRegistered(record *peerpb.NodeRecord, node *rootdiffv1.Node, diskID uint64) bool {
-	return record.DiskId == diskID && proto.Equal(record.Node, node)
+	return record.DiskId == diskID && proto.Equal(record.Node, inheritSite(node, record))
 }
 
-// registerNode records a member's addresses, zone and disk.
+// registerNode records a member's addresses, site, zone and disk. It requires checkSite.
 func (d *draft) registerNode(node *rootdiffv1.Node, diskID uint64) {
-	if isRegistered(getNode(d.ClusterState, node.Id), node, diskID) {
+	previous := getNode(d.ClusterState, node.Id)
+	if isRegistered(previous, node, diskID) {
 		return
+	}
+	if node = inheritSite(node, previous); previous.Node != nil && getSite(previous.Node) != getSite(node) {
+		d.nameDefaultSite(node.Site)
 	}
 	record := d.editNode(node.Id)
 	if record.DiskId != diskID {
@@ -214,6 +218,9 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 	err := l.mutate(ctx, func(d *draft) error {
 		d.markLostNodes(l.agent.getFence())
 		node.Id = findNodeByAddress(d.ClusterState, node.GrpcAddress)
+		if err := checkSite(d.ClusterState, getNode(d.ClusterState, node.Id), node); err != nil {
+			return err
+		}
 		if node.Id == 0 {
 			node.Id = uint32(len(d.Nodes)) + 1
 			if node.Id > multiraft.MaxNodeID {
@@ -227,6 +234,6 @@ func (l *leader) admitNode(ctx context.Context, request *peerpb.JoinRequest) (*p
 	if err != nil {
 		return nil, err
 	}
-	l.agent.config.Logger.Info("node joined", "joined_node_id", node.Id, "address", node.GrpcAddress, "zone", node.Zone)
+	l.agent.config.Logger.Info("node joined", "joined_node_id", node.Id, "address", node.GrpcAddress, "site", node.Site, "zone", node.Zone)
 	return &peerpb.JoinResponse{NodeId: node.Id, State: l.agent.getState(), Fence: l.agent.getFence()}, nil
 }

@@ -66,6 +66,7 @@ type leader struct {
 	groups        *group.Service
 	consumers     *registry.Leader
 	rateAllocator quota.Allocator
+	tokenActivity quota.Activity
 
 	mutex sync.Mutex
 	// listeningSince is the time from which silence counts against a node.

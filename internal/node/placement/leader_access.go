@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,20 @@ import (
 type leaderAccess struct{ leader *leader }
 
 func (a leaderAccess) GetState() *peerpb.ClusterState { return a.leader.agent.getState() }
+
+func (a leaderAccess) GetAppliedIndex() uint64 {
+	m := a.leader.machine
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.appliedIndex
+}
+
+func (a leaderAccess) GetStandbyIndex() uint64 {
+	if a.GetState().GetConfig().GetStandbySite() == "" {
+		return math.MaxUint64
+	}
+	return a.leader.machine.group.GetStandbyIndex()
+}
 
 func (a leaderAccess) ListNodeReports() map[uint32]*peerpb.NodeReport {
 	return a.leader.getReports(time.Now())

@@ -132,6 +132,28 @@ func TestAllNodesRestartAtNewAddresses(t *testing.T) {
 	})
 }
 
+func TestNodeReturnsToItsRegisteredAddressWithoutAQuorum(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		c := startCluster(t, 3, newSmallConfig())
+		peer, node := c.nodes[0], c.nodes[2]
+		for _, member := range c.nodes {
+			member.stop()
+		}
+		peer.start()
+		node.address, node.listenAddress = "mistyped", "node2"
+		node.start()
+		time.Sleep(10 * time.Second)
+		address, _ := peer.agent.ResolveAddress(node.getID())
+		require.Equal(t, "mistyped", address)
+
+		node.stop()
+		node.address = "node2"
+		node.start()
+		time.Sleep(10 * time.Second)
+		require.True(t, peer.agent.hasLeader())
+	})
+}
+
 func TestScenarioWipedFollower(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		c := startCluster(t, 3, newSmallConfig())

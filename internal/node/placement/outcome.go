@@ -6,11 +6,10 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 )
 
 // mutatingMethods are the administrative changes, except Init, whose request ID makes it idempotent.
@@ -41,9 +40,5 @@ func ReportUnknownOutcome(ctx context.Context, method string, request, response 
 	}
 	var server peer.Peer
 	err := invoke(ctx, method, request, response, connection, append(slices.Clip(options), grpc.Peer(&server))...)
-	// gRPC sets server.Addr only if it opened a stream. Only an error that a node returned has details.
-	if failure := status.Convert(err); err != nil && server.Addr != nil && len(failure.Details()) == 0 {
-		return apierror.New(apierror.OutcomeUnknown, "the change was sent to %s and may have been applied, but no response arrived: %s", server.Addr, failure.Message())
-	}
-	return err
+	return rpc.ClassifyUnansweredChange(err, &server)
 }

@@ -19,12 +19,12 @@ const (
 	parentHedgeDelay = 1750 * time.Millisecond
 )
 
-// listForwarders returns the first nodes of nodeID's block that precede it and have no other role. A node with
+// listForwarders returns the first nodes of nodeID's block that precede it, share its site and have no other role. A node with
 // a role has none, since the controller acts on its silence within seconds.
 func listForwarders(state *peerpb.ClusterState, nodeID uint32) (ids []uint32) {
 	hasRole := func(id uint32) bool { return isHostedOn(state.Metadata, id) || slices.Contains(state.RelayNodeIds, id) }
 	for id := (nodeID-1)/blockNodeCount*blockNodeCount + 1; id < nodeID && len(ids) < forwarderCount && !hasRole(nodeID); id++ {
-		if getNode(state, id).GetState() == nodeActive && !hasRole(id) {
+		if record := getNode(state, id); record.GetState() == nodeActive && !hasRole(id) && getSite(record.Node) == getSite(getNode(state, nodeID).GetNode()) {
 			ids = append(ids, id)
 		}
 	}

@@ -17,11 +17,12 @@ type peerService struct {
 
 func (s peerService) Identify(_ context.Context, request *peerpb.IdentifyRequest) (*peerpb.IdentifyResponse, error) {
 	// isFounding is cleared after the state is published, so reading it first cannot miss both.
-	response := &peerpb.IdentifyResponse{ProcessId: s.agent.processID, IsFounding: s.agent.isFounding.Load()}
+	response := &peerpb.IdentifyResponse{ProcessId: s.agent.processID, IsFounding: s.agent.isFounding.Load(), AdvertisedAddress: s.agent.config.GRPCAddress}
 	if state := s.agent.getState(); state != nil {
 		response.ClusterId, response.NodeId = state.ClusterId, s.agent.identity.Load().NodeID
 		response.RegisteredAddress, _ = s.agent.ResolveAddress(request.NodeId)
 		response.ListedAddresses = s.agent.selectListedAddresses(request.JoinAddresses)
+		response.HasLeader = s.agent.hasRecentLeader()
 		response.IsAwaitingNodes, response.Fence = len(state.Shards) == 0, s.agent.getFence()
 	}
 	return response, nil
@@ -86,10 +87,16 @@ func (s peerService) ConfirmDisk(_ context.Context, target *peerpb.NodeTarget) (
 	return &rootdiffv1.ConfirmDiskResponse{}, nil
 }
 
+func newMisdirectedError(format string, arguments ...any) error {
+	err := apierror.New(apierror.Unavailable, format, arguments...)
+	err.IsMisdirected = true
+	return err
+}
+
 func (s peerService) checkCluster(clusterID []byte) error {
 	state, err := s.agent.getMemberState()
 	if err == nil && !bytes.Equal(state.ClusterId, clusterID) {
-		return apierror.New(apierror.Unavailable, "%s: expected cluster %x, actual %x", s.agent.config.GRPCAddress, clusterID, state.ClusterId)
+		return newMisdirectedError("%s: expected cluster %x, actual %x", s.agent.config.GRPCAddress, clusterID, state.ClusterId)
 	}
 	return err
 }
@@ -111,7 +118,7 @@ func (s peerService) checkIdentity(target *peerpb.NodeTarget) error {
 		return err
 	}
 	if nodeID := s.agent.identity.Load().NodeID; nodeID != target.NodeId {
-		return apierror.New(apierror.Unavailable, "%s: expected node %d, actual %d", s.agent.config.GRPCAddress, target.NodeId, nodeID)
+		return newMisdirectedError("%s: expected node %d, actual %d", s.agent.config.GRPCAddress, target.NodeId, nodeID)
 	}
 	return nil
 }

@@ -46,8 +46,8 @@ func (s adminService) Recover(ctx context.Context, request *rootdiffv1.RecoverRe
 	switch {
 	case err != nil:
 		return nil, err
-	case len(request.LostNodeIds) == 0:
-		return nil, apierror.New(apierror.InvalidArgument, "lost_node_ids is empty, expected at least one node")
+	case len(request.LostNodeIds) == 0 && request.LostSite == "":
+		return nil, apierror.New(apierror.InvalidArgument, "lost_node_ids and lost_site are empty, expected at least one node")
 	case len(state.Shards) == 0:
 		return nil, apierror.New(apierror.ConditionFailed, "the cluster has no shards yet; empty the data directories and initialize it again")
 	}
@@ -100,6 +100,9 @@ func (r *recovery) surveyDeclaredNodes(ctx context.Context) (*survey, error) {
 	if self := r.identity.Load().NodeID; ctx.Err() != nil || s.isGone(self) || s.isSilent(self) {
 		return nil, apierror.New(apierror.Unavailable, "node %d did not finish its survey of the cluster, or is no survivor", self)
 	}
+	if err := r.declareLostSite(s.state); err != nil {
+		return nil, err
+	}
 	lostIDs := s.lostIDs
 	for _, id := range uniteIDs(r.request.LostNodeIds) {
 		wasReplaced := slices.ContainsFunc(slices.Collect(maps.Values(s.nodes)), func(node *peerpb.NodeInspection) bool {
@@ -117,6 +120,27 @@ func (r *recovery) surveyDeclaredNodes(ctx context.Context) (*survey, error) {
 		}
 	}
 	return newSurvey(s.state, s.nodes, lostIDs), nil
+}
+
+// declareLostSite adds the nodes of request.LostSite to request.LostNodeIds. Those that are lost already count, so that a repetition succeeds.
+func (r *recovery) declareLostSite(state *peerpb.ClusterState) error {
+	site, count := r.request.LostSite, len(r.request.LostNodeIds)
+	if site == "" {
+		return nil
+	}
+	if site == getSite(getNode(state, r.identity.Load().NodeID).Node) {
+		return apierror.New(apierror.ConditionFailed, "node %d of site %q answers, so nothing was changed; stop that site, and send the command to the other one",
+			r.identity.Load().NodeID, site)
+	}
+	for _, record := range state.Nodes {
+		if getSite(record.Node) == site && (record.State != nodeRemoved || record.IsLost) {
+			r.request.LostNodeIds = append(r.request.LostNodeIds, record.Node.Id)
+		}
+	}
+	if len(r.request.LostNodeIds) == count {
+		return apierror.New(apierror.NotFound, "site %.80q has no node; the sites are %q", site, listSites(state))
+	}
+	return nil
 }
 
 // surveyNodes asks every member that is not lost, also those that only another member knows.
@@ -243,6 +267,9 @@ func (r *recovery) buildFence(s *survey, last *peerpb.RecoveryFence) *peerpb.Rec
 		Epoch:     max(s.getMedianTime(), last.GetEpoch()+1+rand.Uint64N(epochJitterUs)),
 		Survivors: map[uint32]uint64{}, LostNodeIds: s.lostIDs, ReplacedNodeIds: uniteIDs(last.GetReplacedNodeIds(), r.replacedIDs),
 	}
+	fence.LostPrimaryNodeIds = uniteIDs(last.GetLostPrimaryNodeIds(), slices.DeleteFunc(slices.Clone(s.lostIDs), func(id uint32) bool {
+		return slices.Contains(last.GetLostNodeIds(), id) || !isInPrimarySite(s.state, id)
+	}))
 	// A node may have joined since the survey.
 	state := s.state
 	if own := r.getState(); own.Version > state.Version {
@@ -295,6 +322,7 @@ func (r *recovery) selectDuePlans(previous, current *survey, plans []*groupPlan)
 			isSettled, plan.report.Action, plan.report.Problem = false, actionNone, "its members have just changed; repeat the command"
 		default:
 			plan.setPosition(current.state, r.ownFence)
+			plan.force.KeepsStandbyRoots = plan.force.KeepsStandbyRoots && !r.request.WasStandbyRemoved
 			due = append(due, plan)
 		}
 	}

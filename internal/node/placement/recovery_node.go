@@ -53,7 +53,7 @@ func convertInspection(group *multiraft.Inspection) *peerpb.ReplicaInspection {
 	replica := &peerpb.ReplicaInspection{
 		Group: group.Group, Term: group.Term, ReplicaId: uint64(group.Replica), LastTerm: group.LastTerm, LastIndex: group.LastIndex, CommitIndex: group.CommitIndex,
 		AppliedIndex: group.AppliedIndex, Configuration: convertConfiguration(group.Configuration),
-		IsDamaged: group.IsDamaged, IsUnproven: group.IsUnproven, LacksHistory: group.LacksHistory, IsLeader: group.IsLeader,
+		IsDamaged: group.IsDamaged, IsUnproven: group.IsUnproven, LacksHistory: group.LacksHistory, IsLeader: group.IsLeader, StandbyIndex: group.StandbyIndex,
 	}
 	if !group.ConfirmedAt.IsZero() {
 		replica.ConfirmedUnixMs = group.ConfirmedAt.UnixMilli()
@@ -110,6 +110,9 @@ func (a *Agent) forceGroup(ctx context.Context, group *peerpb.ForcedGroup) error
 	request := multiraft.ForceRequest{
 		Group: group.Group, Replica: multiraft.ReplicaID(group.ReplicaId), Term: group.Term, Index: group.Index, ConfigurationIndex: group.ConfigurationIndex,
 	}
+	if group.Group == multiraft.MetadataGroup {
+		a.fence.keepsStandbyEntries.Store(group.KeepsStandbyRoots)
+	}
 	err := a.host.Load().ForceGroup(request)
 	for errors.Is(err, multiraft.ErrBusy) && wait.Sleep(ctx, forceRetryInterval) {
 		err = a.host.Load().ForceGroup(request)
@@ -142,6 +145,8 @@ func (m *machine) SkipTo(_, index uint64) error {
 	}
 	for _, record := range listGroups(state) {
 		record.Version = index
+		// A lost entry may have released the standby-only readers, or have dropped that option of a group.
+		record.HasStandbyCopy = record.HasStandbyCopy && m.agent.fence.keepsStandbyEntries.Load()
 	}
 	m.mutex.Lock()
 	needsMigration := m.state != nil && !isMigrated(m.state) && isMigrated(state)
@@ -187,22 +192,28 @@ func (l *leader) recordRecovery(ctx context.Context, order *peerpb.RecoveryOrder
 }
 
 func (d *draft) recordForcedShard(group *peerpb.ForcedGroup) {
-	record := proto.CloneOf(d.Shards[group.Group])
-	record.Version = d.Version
+	record := d.editPlacement(group.Group)
+	// An interrupted recovery has recorded the same replica, when the record still told whether readers waited for the standby site.
+	hadStandbyCopy := record.HasStandbyCopy || slices.ContainsFunc(record.Gaps, func(gap *peerpb.GenerationGap) bool {
+		return gap.KeepsStandbyRoots && gap.ReplicaId == group.ReplicaId && gap.AfterGeneration == group.CommitIndex
+	})
+	record.HasStandbyCopy = record.HasStandbyCopy && d.Config.StandbySite != ""
 	if !isHostedOn(record, group.NodeId) {
 		record.Placement.LeavingNodeIds = append(record.Placement.LeavingNodeIds, group.NodeId)
 	}
 	record.Gaps = slices.DeleteFunc(record.Gaps, func(gap *peerpb.GenerationGap) bool { return gap.AfterGeneration >= group.CommitIndex })
-	record.Gaps = append(record.Gaps, &peerpb.GenerationGap{AfterGeneration: group.CommitIndex, BeforeGeneration: group.Index, Epoch: group.Term})
-	d.Shards[group.Group], d.isChanged = record, true
+	record.Gaps = append(record.Gaps, &peerpb.GenerationGap{AfterGeneration: group.CommitIndex, BeforeGeneration: group.Index, Epoch: group.Term,
+		ReplicaId: group.ReplicaId, KeepsStandbyRoots: group.KeepsStandbyRoots && hadStandbyCopy})
 }
 
-// listRecoveryGenerations returns Topology.RecoveryGenerations.
-func listRecoveryGenerations(state *peerpb.ClusterState) map[uint32]uint64 {
+// listStandbyLossGenerations returns Topology.StandbyLossGenerations.
+func listStandbyLossGenerations(state *peerpb.ClusterState) map[uint32]uint64 {
 	generations := map[uint32]uint64{}
 	for _, record := range state.Shards {
 		for _, gap := range record.Gaps {
-			generations[record.Group] = gap.BeforeGeneration
+			if !gap.KeepsStandbyRoots {
+				generations[record.Group] = gap.BeforeGeneration
+			}
 		}
 	}
 	return generations

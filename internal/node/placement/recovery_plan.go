@@ -158,7 +158,7 @@ func (s *survey) planGroups(emptiesLostShards bool) (plans []*groupPlan) {
 func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards bool) *groupPlan {
 	group, configuration := record.Group, s.getConfiguration(record.Group)
 	plan := &groupPlan{report: &rootdiffv1.GroupRecovery{Shard: group, Action: actionNone}}
-	candidateIDs := slices.Concat(listHosts(record), membership.ListNodes(parseVoterSets(configuration).Members))
+	candidateIDs := slices.Concat(listHosts(record), record.StandbyNodeIds, membership.ListNodes(parseVoterSets(configuration).Members))
 	if group == multiraft.MetadataGroup {
 		plan.report.Shard, plan.report.IsMetadata = 0, true
 		if !s.hasQuorum(group, configuration, true) {
@@ -201,8 +201,11 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 		plan.report.CurrentUnixMs = best.ConfirmedUnixMs
 	}
 	plan.report.NodeId = nodeID
-	plan.force = &peerpb.ForcedGroup{Group: group, NodeId: nodeID, ReplicaId: best.GetReplicaId(), ConfigurationIndex: configuration.GetIndex(), CommitIndex: best.GetCommitIndex()}
+	plan.force = &peerpb.ForcedGroup{Group: group, NodeId: nodeID, ReplicaId: best.GetReplicaId(), ConfigurationIndex: configuration.GetIndex(), CommitIndex: best.GetCommitIndex(),
+		KeepsStandbyRoots: best != nil && s.hasIntactSite(record)}
 	for _, replica := range s.replicas[group] {
+		// A standby replica that was being rebuilt may lack what its predecessor had stored.
+		plan.force.KeepsStandbyRoots = plan.force.KeepsStandbyRoots && replica.StandbyIndex <= best.LastIndex
 		plan.highestTerm = max(plan.highestTerm, replica.Term)
 		plan.highestIndex = max(plan.highestIndex, replica.LastIndex, replica.AppliedIndex, replica.Configuration.Index)
 	}
@@ -210,6 +213,18 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 		plan.highestTerm, plan.highestIndex = max(plan.highestTerm, gap.Epoch), max(plan.highestIndex, gap.BeforeGeneration)
 	}
 	return plan
+}
+
+// hasIntactSite reports whether some site has replicas of the group, and has lost none. It then has all that was stored in two sites.
+func (s *survey) hasIntactSite(record *peerpb.PlacementRecord) bool {
+	hasEntries, hasLoss := map[string]bool{}, map[string]bool{}
+	members := parseVoterSets(s.getConfiguration(record.Group))
+	for _, id := range slices.Concat(listHosts(record), record.StandbyNodeIds, membership.ListNodes(members.Members)) {
+		site, replica, memberID := getSite(getNode(s.state, id).GetNode()), s.replicas[record.Group][id], members.FindReplica(id)
+		hasEntries[site] = hasEntries[site] || replica.GetLastIndex() > 0
+		hasLoss[site] = hasLoss[site] || s.isGone(id) || replica.GetIsDamaged() || memberID != 0 && !s.hasReplica(record.Group, memberID)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(hasEntries)), func(site string) bool { return hasEntries[site] && !hasLoss[site] })
 }
 
 // selectBestReplica returns the undamaged replica with the most recent log, or nil.
@@ -231,7 +246,7 @@ func (s *survey) selectBestReplica(record *peerpb.PlacementRecord) (nodeID uint3
 // selectEmptyHost prefers a node of the placement. The coordinator has answered, so there is a candidate.
 func (s *survey) selectEmptyHost(record *peerpb.PlacementRecord) uint32 {
 	isUnusable := func(id uint32) bool { return s.isGone(id) || s.isSilent(id) }
-	if hostIDs := slices.DeleteFunc(listHosts(record), isUnusable); len(hostIDs) > 0 {
+	if hostIDs := slices.DeleteFunc(slices.Concat(listHosts(record), record.StandbyNodeIds), isUnusable); len(hostIDs) > 0 {
 		return hostIDs[0]
 	}
 	memberIDs := slices.DeleteFunc(s.listMemberIDs(), isUnusable)

@@ -101,11 +101,13 @@ func (a *Agent) readLoad() Load {
 // buildReport describes this node. It requires Start.
 func (a *Agent) buildReport() *peerpb.NodeReport {
 	load, rates := a.rates.update(time.Now(), a.readLoad)
+	standbyLag, isStandbyLagUnknown := a.measureStandbyLag()
 	report := &peerpb.NodeReport{
 		StateVersion: a.hostVersion.Load(), HasBootstrapped: a.isBootstrapped.Load(), SubscriberCount: uint32(load.SubscriberCount),
 		FreeDiskBytes: load.FreeDiskBytes, TotalDiskBytes: load.TotalDiskBytes, IsDiskFull: load.IsDiskFull, HealthProblem: load.HealthProblem,
-		Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion, ExpiryStatuses: load.ExpiryStatuses,
+		DiskWaitMs: uint64(load.DiskWait.Milliseconds()), Release: a.config.Release, SupportedFormatVersion: wire.LatestFormatVersion, ExpiryStatuses: load.ExpiryStatuses,
 		HasUnsavedTokens: a.getState().Tokens.GetVersion() > a.savedTokensVersion.Load(), DiskProofProblem: a.host.Load().DescribeDiskProofProblem(),
+		StandbyLagMs: uint64(standbyLag.Milliseconds()), IsStandbyLagUnknown: isStandbyLagUnknown,
 	}
 	for _, group := range a.host.Load().ListGroups() {
 		status, rate := group.GetStatus(), rates[group.GetID()]

@@ -42,7 +42,7 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 	reasons := findStopReasons(affected, reports, stopping)
 	for _, id := range stopping {
 		for _, replica := range reports[id].GetReplicas() {
-			if reports[id].StateVersion > state.Version && !slices.ContainsFunc(affected, func(r *peerpb.PlacementRecord) bool { return r.Group == replica.Group }) {
+			if reports[id].StateVersion > state.Version && isInPrimarySite(state, id) && !slices.ContainsFunc(affected, func(r *peerpb.PlacementRecord) bool { return r.Group == replica.Group }) {
 				reasons = append(reasons, fmt.Sprintf("%s is moving to node %d", nameGroup(replica.Group), id))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -32,7 +33,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		Nodes: state.Nodes, Shards: state.Shards, Metadata: state.Metadata,
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens, ExpiryRules: state.ExpiryRules,
 		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
-		FormatVersion: state.FormatVersion, Holds: state.Holds, ForcedVersion: state.ForcedVersion,
+		FormatVersion: state.FormatVersion, Holds: state.Holds, ForcedVersion: state.ForcedVersion, PrimarySiteVersion: state.PrimarySiteVersion,
 	}
 }
 
@@ -126,13 +127,9 @@ var countMembers = func(state *peerpb.ClusterState) (count int) {
 	return count
 }
 
-func countActiveNodes(state *peerpb.ClusterState) (count int) {
-	for _, record := range state.Nodes {
-		if record.State == nodeActive {
-			count++
-		}
-	}
-	return count
+// countActiveNodes counts those of the primary site.
+func countActiveNodes(state *peerpb.ClusterState) int {
+	return countActiveSiteNodes(state, getPrimarySite(state))
 }
 
 // listGroups returns the metadata group and then the shards.
@@ -140,6 +137,7 @@ func listGroups(state *peerpb.ClusterState) []*peerpb.PlacementRecord {
 	return append([]*peerpb.PlacementRecord{state.Metadata}, state.Shards...)
 }
 
+// listHosts returns the nodes that may vote or serve.
 func listHosts(record *peerpb.PlacementRecord) []uint32 {
 	return slices.Concat(record.Placement.NodeIds, record.Placement.LeavingNodeIds)
 }
@@ -148,9 +146,14 @@ func isHostedOn(record *peerpb.PlacementRecord, id uint32) bool {
 	return slices.Contains(record.Placement.NodeIds, id) || slices.Contains(record.Placement.LeavingNodeIds, id)
 }
 
+// hasReplicaOn is isHostedOn with the standby replicas.
+func hasReplicaOn(record *peerpb.PlacementRecord, id uint32) bool {
+	return isHostedOn(record, id) || slices.Contains(record.StandbyNodeIds, id)
+}
+
 func countHostedGroups(state *peerpb.ClusterState, id uint32) (count uint32) {
 	for _, record := range listGroups(state) {
-		if isHostedOn(record, id) {
+		if hasReplicaOn(record, id) {
 			count++
 		}
 	}
@@ -165,9 +168,9 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 	topology := &rootdiffv1.Topology{
 		ClusterId: state.ClusterId, Version: state.Version, RelayNodeIds: state.RelayNodeIds, FormatVersion: wire.LatestFormatVersion,
 		ShardCount: state.Config.ShardCount, ReplicaCount: state.Config.ReplicaCount, RetentionMs: state.Config.RetentionMs,
-		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: listRecoveryGenerations(state),
-		ExpiryRuleCount: uint32(len(state.ExpiryRules)),
-		Nodes:           make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
+		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: metadata.ListRecoveryGenerations(state),
+		ExpiryRuleCount: uint32(len(state.ExpiryRules)), StandbyLossGenerations: listStandbyLossGenerations(state),
+		Nodes: make([]*rootdiffv1.Node, 0, len(state.Nodes)), Shards: make([]*rootdiffv1.ShardPlacement, len(state.Shards)),
 	}
 	for _, record := range state.Nodes {
 		if record.State != nodeRemoved && !record.IsLost {
@@ -178,6 +181,7 @@ func buildTopology(state *peerpb.ClusterState) *rootdiffv1.Topology {
 		topology.Shards[shard] = record.Placement
 	}
 	omitLostNodes(topology, state)
+	separateStandbyNodes(topology, state)
 	return topology
 }
 
@@ -202,6 +206,18 @@ func (d *draft) editNode(id uint32) *peerpb.NodeRecord {
 	return record
 }
 
+// editPlacement replaces the record of group with a copy and returns it for modification.
+func (d *draft) editPlacement(group multiraft.GroupID) *peerpb.PlacementRecord {
+	record := proto.CloneOf(getPlacementRecord(d.ClusterState, group))
+	record.Version, d.isChanged = d.Version, true
+	if group == multiraft.MetadataGroup {
+		d.Metadata = record
+	} else {
+		d.Shards[group] = record
+	}
+	return record
+}
+
 // setPlacement changes the placement of a shard or the metadata group, if it differs.
 func (d *draft) setPlacement(group multiraft.GroupID, nodes, leaving []uint32) {
 	record := &d.Metadata
@@ -211,6 +227,7 @@ func (d *draft) setPlacement(group multiraft.GroupID, nodes, leaving []uint32) {
 	if old := (*record).GetPlacement(); !slices.Equal(old.GetNodeIds(), nodes) || !slices.Equal(old.GetLeavingNodeIds(), leaving) {
 		*record = &peerpb.PlacementRecord{
 			Version: d.Version, Group: group, Placement: &rootdiffv1.ShardPlacement{NodeIds: nodes, LeavingNodeIds: leaving}, Gaps: (*record).GetGaps(),
+			StandbyNodeIds: (*record).GetStandbyNodeIds(), HasStandbyCopy: (*record).GetHasStandbyCopy(),
 		}
 		d.isChanged = true
 	}

@@ -27,7 +27,7 @@ func newTestState(nodeCount int, shardCount uint32) *peerpb.ClusterState {
 	var nodes []planner.Node
 	for range nodeCount {
 		addTestNode(d)
-		nodes = append(nodes, planner.Node{ID: uint32(len(d.Nodes)), Health: planner.Live})
+		nodes = append(nodes, planner.Node{ID: uint32(len(d.Nodes)), Site: defaultSite, Health: planner.Live})
 	}
 	d.setPlacement(multiraft.MetadataGroup, []uint32{1}, nil)
 	d.placeShards(nodes)

@@ -58,13 +58,22 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 	if l != nil {
 		response.Problems = append(response.Problems, l.groups.ListProblems()...)
 	}
+	// A node that has answered has a more recent figure than its last heartbeat.
+	isSilentStandby := func(node *rootdiffv1.NodeStatus) bool { return node.IsStandby && !node.IsLive }
+	if standby := response.Standby; standby != nil && slices.ContainsFunc(response.Nodes, isSilentStandby) {
+		lag, isUnknown := time.Duration(0), true
+		if l != nil {
+			lag, isUnknown = l.estimateStandbyLag(state, time.Now())
+		}
+		standby.LagMs, standby.IsLagUnknown = max(standby.LagMs, uint64(lag.Milliseconds())), standby.IsLagUnknown || isUnknown
+	}
 	return response
 }
 
 func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
 	status := &rootdiffv1.GroupStatus{
 		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate, KeyCount: observed.leader.GetKeyCount(), DiskBytes: observed.leader.GetDiskBytes(),
-		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds,
+		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds, StandbyNodeIds: record.StandbyNodeIds,
 	}
 	for _, id := range observed.leader.GetCaughtUp() {
 		if observed.isCurrent(id) {
@@ -73,6 +82,7 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 	}
 	// A leaving voter stands in only for a desired node that has no vote yet.
 	isLaggingVoter := func(id uint32) bool { return slices.Contains(observed.leader.Voters, id) && !observed.isCurrent(id) }
+	lacksHistory := slices.ContainsFunc(listHosts(record), func(id uint32) bool { return observed.historyProblems[id] != "" })
 	if observed.leader == nil {
 		status.Problems = []string{"no leader"}
 	} else if observed.leader.CommitProblem != "" {
@@ -81,7 +91,7 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 		status.Problems = []string{"no quorum of current voters"}
 	} else if len(observed.leader.OutgoingVoters) == 1 && record.Group != multiraft.MetadataGroup { // buildStatus counts the metadata voters.
 		status.Problems = []string{fmt.Sprintf("every quorum still needs node %d", observed.leader.OutgoingVoters[0])}
-	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && len(observed.historyProblems) == 0 && !slices.ContainsFunc(status.NodeIds, isLaggingVoter) {
+	} else if len(status.CaughtUpNodeIds) >= len(status.NodeIds) && !lacksHistory && !slices.ContainsFunc(status.NodeIds, isLaggingVoter) {
 		return status
 	}
 	for _, id := range listHosts(record) {
@@ -101,7 +111,7 @@ func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation,
 func countRequiredVoters(state *peerpb.ClusterState, reports nodeReports) int {
 	downCount := 0
 	for _, record := range state.Nodes {
-		if record.State == nodeActive && reports[record.Node.Id] == nil {
+		if record.State == nodeActive && reports[record.Node.Id] == nil && isInPrimarySite(state, record.Node.Id) {
 			downCount++
 		}
 	}
@@ -115,7 +125,9 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 		ClusterId: hex.EncodeToString(state.ClusterId), Config: state.Config, TopologyVersion: state.Version, FormatVersion: getFormatVersion(state),
 		Metadata: buildGroupStatus(state.Metadata, observations[multiraft.MetadataGroup], reports),
 	}
-	response.Metadata.Shard = 0
+	response.Metadata.Shard, response.Standby = 0, buildStandbyStatus(state, reports, observations)
+	standbyProblems := listStandbyProblems(state.Config.GetStandbySite(), response.Standby)
+	response.Problems = standbyProblems
 	voterCount, requiredCount := observations[multiraft.MetadataGroup].countVoters(), countRequiredVoters(state, reports)
 	if response.Metadata.Leader != 0 && voterCount < requiredCount {
 		response.Metadata.Problems = append(response.Metadata.Problems, fmt.Sprintf("only %d of %d voters", voterCount, requiredCount))
@@ -127,7 +139,8 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	for _, record := range listMembers(state) {
 		node, report := record.Node, reports[record.Node.Id]
 		nodesByID[node.Id] = &rootdiffv1.NodeStatus{
-			Id: node.Id, GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Zone: node.Zone, State: record.State, IsLive: report != nil,
+			Id: node.Id, GrpcAddress: node.GrpcAddress, HttpAddress: node.HttpAddress, Site: node.Site, Zone: node.Zone, State: record.State, IsLive: report != nil,
+			IsStandby:       slices.Contains(state.Metadata.StandbyNodeIds, node.Id),
 			IsMetadataVoter: isHostedOn(state.Metadata, node.Id), IsRelay: slices.Contains(state.RelayNodeIds, node.Id),
 			FreeDiskBytes: report.GetFreeDiskBytes(), TotalDiskBytes: report.GetTotalDiskBytes(), SubscriberCount: report.GetSubscriberCount(),
 		}
@@ -152,8 +165,11 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	}
 	for _, record := range state.Shards {
 		status := buildGroupStatus(record, observations[record.Group], reports)
-		for _, id := range listHosts(record) {
+		for _, id := range uniteIDs(listHosts(record), record.StandbyNodeIds) {
 			nodesByID[id].ReplicaCount++
+		}
+		for _, id := range record.StandbyNodeIds {
+			nodesByID[id].IsStandby = true
 		}
 		if leader := nodesByID[status.Leader]; leader != nil {
 			leader.LeaderCount++
@@ -179,7 +195,7 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 	if response.Metadata.Leader == 0 {
 		addProblem("the metadata group has no leader: shards that have a leader keep working, but joins, repairs and changes of settings wait")
 	}
-	response.IsHealthy = len(state.Shards) > 0 && len(response.Metadata.Problems) == 0 && !hasFailingNode &&
+	response.IsHealthy = len(state.Shards) > 0 && len(response.Metadata.Problems) == 0 && !hasFailingNode && len(standbyProblems) == 0 &&
 		response.LeaderlessShardCount+response.UnderReplicatedShardCount == 0
 	return response
 }
@@ -187,7 +203,8 @@ func buildStatus(state *peerpb.ClusterState, reports nodeReports, allShards bool
 func (l *leader) addStats(stats *Stats) {
 	now := time.Now()
 	reports := l.getReports(now)
-	stats.IsMetadataLeader = true
+	standbyLag, _ := l.estimateStandbyLag(l.agent.getState(), now)
+	stats.IsMetadataLeader, stats.StandbyLag = true, max(stats.StandbyLag, standbyLag)
 	// A node that has not found a new leader yet is not down, and its shards are not leaderless.
 	stats.HasClusterStats = len(reports) >= len(listMembers(l.agent.getState())) || now.Sub(l.startedAt) >= livenessTimeout
 	if !stats.HasClusterStats {

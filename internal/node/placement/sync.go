@@ -51,7 +51,9 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 		a.tokenLease.syncedAt.Store(&sentAt)
 	}
 	for _, hint := range response.AddressHints {
-		a.addAddressHint(hint)
+		if hint.NodeId != a.identity.Load().NodeID {
+			a.addAddressHint(hint)
+		}
 	}
 	return response, nil
 }
@@ -89,16 +91,19 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 	}
 	if registered := record.GetNode().GetGrpcAddress(); record != nil && registered != node.GrpcAddress {
 		responses := a.identifyNodes(ctx, []string{registered, node.GrpcAddress}, identifyTimeout)
-		if err := a.checkClaimants(responses, node.Id, request.ProcessId, node.GrpcAddress); err != nil {
+		if err := a.checkClaimants(responses, node.Id, request.ProcessId, node.GrpcAddress, false); err != nil {
 			return nil, err
 		}
+	}
+	// This also corrects the hint of a node that has returned to its registered address.
+	if address, found := a.ResolveAddress(node.Id); found && record != nil && address != node.GrpcAddress {
 		a.addAddressHint(&peerpb.AddressHint{NodeId: node.Id, GrpcAddress: node.GrpcAddress, RecordVersion: record.Version})
 	}
 	if ctx.Err() != nil {
 		// The node has abandoned this heartbeat. Recording it would mark the node as disconnected despite a later one.
 		return nil, apierror.Convert(ctx.Err())
 	}
-	response := &peerpb.SyncResponse{}
+	response := &peerpb.SyncResponse{NodeId: a.identity.Load().NodeID}
 	if l := a.getCurrentLeader(); l != nil && record != nil {
 		if err := l.receiveHeartbeat(ctx, request, record); err != nil {
 			return nil, err
@@ -136,8 +141,21 @@ func (a *Agent) answerRemovedNode(state *peerpb.ClusterState, request *peerpb.Sy
 // receiveHeartbeat records a report and then holds the call, unless the node has just found this leader and
 // may have requests that wait for the answer.
 func (l *leader) receiveHeartbeat(ctx context.Context, request *peerpb.SyncRequest, record *peerpb.NodeRecord) error {
+	if record.DiskId != request.DiskId {
+		// The sender may have been replaced while it was cut off.
+		if err := l.agent.checkSoleClaimant(ctx, request.Node.Id, request.ProcessId, identifyTimeout, record.Node.GrpcAddress); err != nil {
+			return err
+		}
+	}
 	if !isRegistered(record, request.Node, request.DiskId) {
-		if err := l.mutate(ctx, func(d *draft) error { d.registerNode(request.Node, request.DiskId); return nil }); err != nil {
+		err := l.mutate(ctx, func(d *draft) error {
+			err := checkSite(d.ClusterState, getNode(d.ClusterState, request.Node.Id), request.Node)
+			if err == nil {
+				d.registerNode(request.Node, request.DiskId)
+			}
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -89,7 +89,7 @@ func (s *syncLoop) rankParents() (ranking parentRanking) {
 func (s *syncLoop) recordResult(result syncResult) {
 	now, parent, hadAnswered := time.Now(), result.parent, result.parent.hasAnswered
 	parent.endCall(now, result.response)
-	if result.err != nil && (!errors.Is(result.err, errSyncTimeout) || now.Sub(parent.activeAt) > livenessTimeout) {
+	if result.err != nil && (!errors.Is(result.err, errSyncTimeout) || now.Sub(parent.activeAt) > livenessTimeout) || s.isMisdirected(result) {
 		s.closeConnection(parent)
 	}
 	if id := result.response.GetLeader(); id != 0 && (id != s.namedLeaderID || !hadAnswered) {
@@ -104,6 +104,16 @@ func (s *syncLoop) recordResult(result syncResult) {
 	} else if !s.planner.hasConfirmation(now) && s.leaderID.Swap(0) != 0 && s.ctx.Err() == nil {
 		s.config.Logger.Debug("lost the metadata leader", "address", parent.address, "error", result.err)
 	}
+}
+
+// isMisdirected reports whether another member than the one with the parent's address has answered without the leader. A
+// heartbeat names no node, since after all addresses have changed only such answers reveal the new ones.
+func (s *syncLoop) isMisdirected(result syncResult) bool {
+	if result.response.GetNodeId() == 0 || result.response.IsRecorded {
+		return false
+	}
+	address, _ := s.ResolveAddress(result.response.NodeId)
+	return address != result.parent.address && findNodeByAddress(s.getState(), result.parent.address) != 0
 }
 
 // dropUnneededParents closes their connections, since idle ones cost the voters memory. A forwarded request may be

@@ -19,7 +19,7 @@ const (
 )
 
 // tokenLease records when other members last confirmed this node's state: one that has a metadata leader,
-// or a majority of all members. Any two majorities intersect, so a revocation that a majority holds takes
+// or a majority of the members in the primary site. Any two majorities intersect, so a revocation that a majority holds takes
 // effect everywhere within tokenLeaseDuration.
 type tokenLease struct {
 	mutex sync.Mutex // Guards answeredAt, and serializes the writers of confirmedAt.
@@ -39,7 +39,7 @@ func (l *tokenLease) isVerified() bool {
 }
 
 // recordAnswer notes that state covers what the member nodeID knew at sentAt, which never decreases.
-func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, hasLeader bool, sentAt time.Time) {
+func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, ownID, nodeID uint32, hasLeader bool, sentAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if hasLeader {
@@ -52,7 +52,7 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 		l.answeredAt = map[uint32]time.Time{}
 	}
 	l.answeredAt[nodeID] = sentAt
-	members := listMembers(state)
+	members := listPrimaryMembers(state)
 	var answerTimes []time.Time
 	for _, record := range members {
 		if answeredAt, found := l.answeredAt[record.Node.Id]; found {
@@ -60,13 +60,17 @@ func (l *tokenLease) recordAnswer(state *peerpb.ClusterState, nodeID uint32, has
 		}
 	}
 	requiredCount := len(members)/2 + 1
-	if l.isVerified() {
+	if l.isVerified() && isInPrimarySite(state, ownID) {
 		requiredCount = max(requiredCount-1, 1) // This node completes the majority.
 	}
 	if len(answerTimes) >= requiredCount {
 		slices.SortFunc(answerTimes, time.Time.Compare)
 		l.confirmedAt.Store(new(answerTimes[len(answerTimes)-requiredCount]))
 	}
+}
+
+func listPrimaryMembers(state *peerpb.ClusterState) []*peerpb.NodeRecord {
+	return slices.DeleteFunc(listMembers(state), func(record *peerpb.NodeRecord) bool { return !isInPrimarySite(state, record.Node.Id) })
 }
 
 // CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration, or it knows

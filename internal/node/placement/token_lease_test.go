@@ -40,7 +40,7 @@ func TestTokenLeaseNeedsLeaderOrMajorityOfNodes(t *testing.T) {
 		time.Sleep(time.Until(expiresAt))
 		for _, node := range survivors {
 			require.ErrorIs(t, node.agent.CheckTokenLease(), apierror.Unavailable)
-			node.agent.tokenLease.recordAnswer(node.agent.getState(), voters[0].getID(), true, time.Now())
+			node.agent.tokenLease.recordAnswer(node.agent.getState(), node.getID(), voters[0].getID(), true, time.Now())
 			require.NoError(t, node.agent.CheckTokenLease(), "one member that has a leader renews the lease")
 		}
 	})

@@ -109,5 +109,5 @@ func (s peerService) AllocateRates(ctx context.Context, request *peerpb.TokenRat
 
 func (l *leader) allocateRates(_ context.Context, request *peerpb.TokenRates) (*peerpb.TokenRates, error) {
 	shares := l.rateAllocator.AllocateShares(time.Now(), request.NodeId, len(l.agent.GetTopology().GetNodes()), parseTokenRates(request.Rates))
-	return &peerpb.TokenRates{NodeId: request.NodeId, Rates: formatTokenRates(shares)}, nil
+	return &peerpb.TokenRates{NodeId: request.NodeId, Rates: formatTokenRates(shares), LightTokens: l.recordActivity(request)}, nil
 }

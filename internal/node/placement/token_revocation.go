@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (l *leader) getConfirmationStatus(version uint64) *rootdiffv1.RevokeTokenRe
 		l.tokenQuorums = l.tokenQuorums[1:]
 	}
 	index := slices.IndexFunc(l.tokenQuorums, func(quorum tokenQuorum) bool { return quorum.version >= version })
-	if index < 0 && !canRenewLeases(state, status.UnconfirmedNodeIds) {
+	if index < 0 && !l.canAnySiteRenewLeases(state, status.UnconfirmedNodeIds) {
 		index, l.tokenQuorums = len(l.tokenQuorums), append(l.tokenQuorums, tokenQuorum{version, time.Now()})
 	}
 	if status.IsCertain = len(status.UnconfirmedNodeIds) == 0; !status.IsCertain && index >= 0 {
@@ -148,10 +149,22 @@ func (l *leader) endTokenLeases(d *draft) {
 	}
 }
 
-// canRenewLeases reports whether some of nodeIDs may be a majority of the members that they know, which can lack the
+// canAnySiteRenewLeases also counts a site that may not know that it has ceased to be the primary one. It requires l.mutex.
+func (l *leader) canAnySiteRenewLeases(state *peerpb.ClusterState, nodeIDs []uint32) bool {
+	uninformedIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint32) bool {
+		return !isInPrimarySite(state, id) && l.heartbeats[id].knownVersion >= state.PrimarySiteVersion
+	})
+	sites := map[string]bool{}
+	for _, id := range uninformedIDs {
+		sites[getSite(getNode(state, id).Node)] = true
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(sites)), func(site string) bool { return canRenewLeases(state, site, nodeIDs) })
+}
+
+// canRenewLeases reports whether some of nodeIDs may be a majority of the members in site that they know, which can lack the
 // latest. IDs rise, so a node knows all members with a lower ID, and at least the initial nodes and the replica count.
-func canRenewLeases(state *peerpb.ClusterState, nodeIDs []uint32) bool {
-	members, count := listLeaseHolders(state), 0
+func canRenewLeases(state *peerpb.ClusterState, site string, nodeIDs []uint32) bool {
+	members, count := slices.DeleteFunc(listLeaseHolders(state), func(record *peerpb.NodeRecord) bool { return getSite(record.Node) != site }), 0
 	for index, record := range members {
 		if slices.Contains(nodeIDs, record.Node.Id) {
 			count++

@@ -99,7 +99,7 @@ func TestNodesThatMissedLaterJoinsCanRenewLeases(t *testing.T) {
 				state.Nodes[id-1].State = nodeRemoved
 			}
 		}
-		require.Equal(t, test.expected, canRenewLeases(state, test.nodeIDs), "%+v", test)
+		require.Equal(t, test.expected, canRenewLeases(state, defaultSite, test.nodeIDs), "%+v", test)
 	}
 }
 

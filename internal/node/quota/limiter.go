@@ -1,8 +1,9 @@
-// Package quota limits the rate at which a token writes to the whole cluster.
+// Package quota limits the rate at which a token writes to the whole cluster, and keeps a token without a limit from delaying
+// the others (FairShare).
 //
 // Each node has a Limiter, which admits its share of each token's limit. While a limited token writes through a node, the
 // node reports the token's demand every ReportInterval to the Allocator on the metadata leader, and gets a new share. No write
-// waits for that. The package has no clock, I/O or goroutine.
+// waits for that. Only FairShare reads a clock, and the package has no I/O.
 package quota
 
 import (

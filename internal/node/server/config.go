@@ -13,6 +13,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
@@ -22,7 +23,7 @@ type Config struct {
 	ListenAddress, HTTPListenAddress string
 	AdvertiseAddress                 string
 	SourceAddress                    net.IP
-	Zone                             string
+	Site, Zone                       string
 	JoinAddresses                    []string
 	CacheBytes, MemoryLimitBytes     int64
 	ScrubPeriod, ErasureDelay        time.Duration
@@ -56,6 +57,9 @@ func newConfigError(format string, arguments ...any) error {
 func (c *Config) validate() error {
 	if c.DataDirectory == "" {
 		return newConfigError("--data-dir is required")
+	}
+	if err := wire.ValidateSite(c.Site); err != nil {
+		return err
 	}
 	if c.ScrubPeriod < time.Second || c.RepairBytesPerSecond <= 0 {
 		return newConfigError("expected a --scrub-period of at least 1s and a positive --repair-rate, actual %s and %d", c.ScrubPeriod, c.RepairBytesPerSecond)

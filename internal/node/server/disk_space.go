@@ -17,6 +17,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/shard"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
 const (
@@ -39,6 +41,12 @@ func (n *node) isDiskLow() bool {
 	return usage != nil && placement.LacksCopySpace(usage.AvailBytes, usage.TotalBytes)
 }
 
+// lacksBacklogSpace reports whether the segments that merges should have taken already exceed a quarter of the free space.
+func (n *node) lacksBacklogSpace() bool {
+	usage := n.diskUsage.Load()
+	return usage != nil && uint64(n.history.GetMergeBacklogBytes()) > usage.AvailBytes/4
+}
+
 // isDiskLowNow is isDiskLow with a new measurement. A copy of a shard can fill the disk between two periodic ones.
 func (n *node) isDiskLowNow() bool {
 	usage, err := n.fs.GetDiskUsage(n.config.DataDirectory)
@@ -56,6 +64,28 @@ func (n *node) abandonShardFile(path string) bool {
 	var shardIndex uint32
 	_, err := fmt.Sscanf(name, "%d", &shardIndex)
 	return isShardFile && err == nil && hasEnded(n.gates.started) && (n.host.GetGroup(shardIndex) == nil || n.shards.AbandonReplay(shardIndex, path))
+}
+
+// getReserveAccess lets a snapshot's last attempt use the whole reserve, since its end deletes the replica's old files.
+// abandonShardFile has ended the attempts that need more space.
+func (n *node) getReserveAccess(path string) reserveAccess {
+	if name, isShardFile := strings.CutPrefix(path, n.getPath(shardsDirectory)+string(filepath.Separator)); !isShardFile {
+		return logReserve
+	} else if shard.IsSnapshotFile(name) {
+		return wholeReserve
+	}
+	return noReserve
+}
+
+// sizeReserve keeps space for one copy of the largest shard's live data, and for some of the log.
+func (n *node) sizeReserve() {
+	usage := n.diskUsage.Load()
+	logBytes := min(4*uint64(n.log.Stats().RetainedBytes), maxLogReserveBytes, getReserveBytes(usage)/2)
+	n.reserve.setSize(int64(limitExpiryBytes(n.history.EstimateMaxLiveBytes(), usage)), int64(logBytes), n.isDiskLow())
+}
+
+func limitExpiryBytes(byteCount uint64, usage *vfs.DiskUsage) uint64 {
+	return min(byteCount, usage.TotalBytes/4, placement.MaxReserveBytes)
 }
 
 // fullDisks records which of this node and its shard peers are short of space. A shard refuses writes
@@ -92,7 +122,34 @@ type diskSpaceService struct {
 
 func (s diskSpaceService) ReportFullDisk(ctx context.Context, report *peerpb.FullDiskReport) (*peerpb.FullDiskResponse, error) {
 	s.node.fullDisks.recordFullDisk(report)
-	return &peerpb.FullDiskResponse{}, nil
+	response := &peerpb.FullDiskResponse{}
+	if !report.IsExhausted {
+		return response, nil
+	}
+	for shardIndex, replica := range s.node.shards.ListReplicas() {
+		if replica.GetStatus().IsLeader && slices.Contains(s.node.listDesiredNodes(shardIndex), report.NodeId) {
+			retention := replica.GetStoreRetention()
+			message := &peerpb.ShardRetention{Shard: shardIndex, Index: retention.Index, HorizonMs: retention.HorizonMs}
+			for _, hold := range retention.Holds {
+				message.Holds = append(message.Holds, &peerpb.ShardRetention_Hold{FromGeneration: hold.FromGeneration, ToGeneration: hold.ToGeneration, HorizonMs: hold.HorizonMs})
+			}
+			response.Retentions = append(response.Retentions, message)
+		}
+	}
+	return response, nil
+}
+
+// adoptRetentions lets the local replicas expire what their leaders have, although they cannot append the entries that say so.
+func (n *node) adoptRetentions(response *peerpb.FullDiskResponse) {
+	for _, message := range response.Retentions {
+		retention := shard.Retention{Index: message.Index, HorizonMs: message.HorizonMs}
+		for _, hold := range message.Holds {
+			retention.Holds = append(retention.Holds, history.Hold{FromGeneration: hold.FromGeneration, ToGeneration: hold.ToGeneration, HorizonMs: hold.HorizonMs})
+		}
+		if replica := n.shards.GetReplica(message.Shard); replica != nil {
+			replica.SetStoreRetention(retention)
+		}
+	}
 }
 
 // checkQuorumSpace returns disk_full if the shard's quorum needs a node without space. Space
@@ -152,9 +209,10 @@ func (n *node) checkLiveQuorumSpace(shardIndex uint32, fullNodeIDs []uint32) err
 		shardIndex, voters, downNodeIDs, fullNodeIDs)
 }
 
-// getFreeBytes omits what expiry needs, so a shorter retention can always free a disk that history has filled.
+// getFreeBytes omits what expiry needs beyond the preallocated file, so a shorter retention can always free a disk that history has filled.
 func (n *node) getFreeBytes(usage vfs.DiskUsage) uint64 {
-	return usage.AvailBytes - min(n.history.EstimateExpiryBytes(), usage.TotalBytes/4, placement.MaxReserveBytes, usage.AvailBytes)
+	expiryBytes := limitExpiryBytes(n.history.EstimateExpiryBytes(), &usage)
+	return usage.AvailBytes - min(expiryBytes-min(expiryBytes, n.reserve.getHeldBytes()), usage.AvailBytes)
 }
 
 // getWritableBytes returns the free space above the reserve.
@@ -202,8 +260,10 @@ func (n *node) reportFullDisk(ctx context.Context) {
 		}
 		calls.Go(func() {
 			if connection, err := n.reportPool.Get(address); err == nil {
-				if _, err := peerpb.NewDiskSpaceClient(connection).ReportFullDisk(ctx, report); err != nil {
+				if response, err := peerpb.NewDiskSpaceClient(connection).ReportFullDisk(rpc.WithNodeID(ctx, id), report); err != nil {
 					n.reportPool.Reset(address, connection)
+				} else {
+					n.adoptRetentions(response)
 				}
 			}
 		})

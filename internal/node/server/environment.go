@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
@@ -15,16 +16,22 @@ type Environment struct {
 	FS vfs.FS
 	// ExchangePaths atomically swaps two entries of FS. Only the migration of an earlier data directory calls it.
 	ExchangePaths func(first, second string) error
+	// ResizeFile, which may be nil, creates or changes a file of FS so that it has byteCount allocated bytes.
+	ResizeFile func(path string, byteCount int64) error
 	// Listen opens a TCP listener on address (host:port). Its connections implement CloseWrite and syscall.Conn.
 	Listen func(address string) (net.Listener, error)
 	Dial   rpc.Dialer
 	// Host and GetDirectoryID, which may be nil, are as in raftlog.Config.
 	Host           raftlog.HostIdentity
 	GetDirectoryID func(path string) string
+	// ReadCPUTimes, which may be nil, lets catch-ups use the idle cores.
+	ReadCPUTimes func() (admission.CPUTimes, error)
 }
 
 // newSystemEnvironment returns the environment of the operating system. A nil sourceAddress dials from any local address.
 func newSystemEnvironment(sourceAddress net.IP) *Environment {
 	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
-	return &Environment{FS: vfs.Default, ExchangePaths: exchangePaths, Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID}
+	return &Environment{FS: vfs.Default, ExchangePaths: exchangePaths, ResizeFile: resizeFile,
+		Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID,
+		ReadCPUTimes: readCPUTimes}
 }

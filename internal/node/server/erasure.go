@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +17,12 @@ import (
 
 const (
 	minErasureDelay = 5 * time.Second
-	// A store erases a value within storeWaitPercent of the delay after its expiry, which leaves the rest for the merges.
+	// A store starts to erase a value within storeWaitPercent of the delay after its expiry, which leaves the rest for the merges.
 	storeWaitPercent = 80
+	// A root expires up to maxExpiryLag and the leader's tick interval after its margin: that is the counted commit delay, the age of
+	// the retention's confirmation, and the wake-up of an idle leader. With it, the wait ends within shortDelayPercent of a short delay.
+	maxExpiryLag      = 2100 * time.Millisecond
+	shortDelayPercent = 85
 	// The log erases an entry within three periods of its write, or else soon after minAbsenceTimeout.
 	logPeriodPercent = 25
 	// minAbsenceTimeout is for how long at least the log keeps the entries that another member lacks, since a snapshot costs far more.
@@ -58,7 +61,8 @@ func (e *eraser) getDelay() time.Duration {
 }
 
 func (e *eraser) getStorePeriod() time.Duration {
-	return e.getDelay() / 100 * storeWaitPercent / (history.ErasureLagPeriods + 1)
+	delay := e.getDelay()
+	return max(min(delay/100*storeWaitPercent, delay/100*shortDelayPercent-maxExpiryLag), 0) / (history.ErasureLagPeriods + 1)
 }
 
 func (e *eraser) getLogPeriod() time.Duration {
@@ -66,11 +70,11 @@ func (e *eraser) getLogPeriod() time.Duration {
 }
 
 // runPeriodically calls run at least once per period, which is 0 while it is unknown. The first call comes early, since a node
-// may restart more often than that. A random factor keeps the replicas of a shard from merging together.
+// may restart more often than that.
 func runPeriodically(ctx context.Context, getPeriod func() time.Duration, run func(period time.Duration)) {
-	for lastAt, isFirst, factor := time.Now(), true, 1.0; ; {
+	for lastAt, isFirst := time.Now(), true; ; {
 		period := getPeriod()
-		dueAfter := time.Duration(float64(period) * factor)
+		dueAfter := period
 		if isFirst {
 			dueAfter = min(dueAfter, maxErasureSleep)
 		}
@@ -78,7 +82,7 @@ func runPeriodically(ctx context.Context, getPeriod func() time.Duration, run fu
 		if period == 0 {
 			delay = maintenanceInterval
 		} else if delay <= 0 {
-			lastAt, isFirst, factor = time.Now(), false, 1-rand.Float64()/5
+			lastAt, isFirst = time.Now(), false
 			run(period)
 		}
 		if !wait.Sleep(ctx, max(delay, time.Millisecond)) {
@@ -91,6 +95,7 @@ func (e *eraser) advanceStores(period time.Duration) {
 	for _, replica := range e.node.shards.ListReplicas() {
 		replica.GetStore().AdvanceErasure(period)
 	}
+	e.node.history.ScheduleErasures()
 }
 
 type datedRetirement struct {

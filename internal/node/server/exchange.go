@@ -14,6 +14,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/catchup"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/quota"
+	"github.com/fourwinds-freight/rootdiff/internal/node/traffic"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
@@ -44,6 +46,9 @@ type exchangeHandler struct {
 	values       *admission.ValueWindow
 	ctx          context.Context
 	transactions wire.TransactionReader
+	writes       admission.WriteStream
+	turns        messageTurns
+	traffic      *traffic.StreamMeter
 }
 
 func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
@@ -51,8 +56,12 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
 		readSlots: make(chan struct{}, maxUnsentReads), values: node.budget.OpenValueWindow(isNodeStream(stream.Context())), ctx: stream.Context(),
 	}
+	e.traffic = node.metrics.traffic.OpenStream(e.principal, isNodeStream(e.ctx))
 	defer e.values.Close()
 	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), e.getQueuedBytes), e.prepareRelease)
+	if rpc.IsFramed(e.ctx) {
+		e.outbox.pool, e.outbox.sender = &node.listeners.senders, rpc.NewSender(stream, nil)
+	}
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
 	defer e.consumer.Close()
 	go e.outbox.runSender()
@@ -119,8 +128,12 @@ func (e *exchangeHandler) dispatchRequests(requests *rootdiffv1.Requests) (isRea
 	if count := e.outbox.beginRequests(writeCount+len(requests.Reads)+len(requests.Roots)+len(requests.Pages), slot); count > maxUnansweredRequests {
 		return false, apierror.New(apierror.Overloaded, "the stream has %d unanswered requests, limit is %d", count, maxUnansweredRequests)
 	}
+	e.traffic.RecordRequests(requests, writeCount)
 	if writeCount > 0 {
+		e.writes.AddWrites(&e.node.admission, writeCount)
+		e.turns = messageTurns{isBulk: len(requests.Writes) >= writeCount*quota.MinBulkBytes}
 		e.submitWrites(requests.Writes)
+		e.turns.endMessage()
 	}
 	for _, request := range requests.Reads {
 		e.submitKeyRead(request)
@@ -136,9 +149,10 @@ func (e *exchangeHandler) getQueuedBytes() int {
 	return e.outbox.getQueuedBytes() + e.consumer.GetPendingBytes()
 }
 
-// prepareRelease returns a function that frees what message holds. It retains no value, since the encoding
+// prepareRelease counts the responses of message, and returns a function that frees what it holds. That retains no value, since the encoding
 // has a copy.
 func (e *exchangeHandler) prepareRelease(message *rootdiffv1.Responses) func() {
+	e.traffic.RecordResponses(message)
 	pages, slotCount, valueBytes := message.Pages, 0, 0
 	for _, read := range message.Reads {
 		if read.Error == nil {
@@ -194,8 +208,11 @@ func (e *exchangeHandler) submitWrite(request *wire.ShardWrite, write *shard.Wri
 	if err == nil && e.principal.IsToken {
 		err = e.admitTokenRate(request, now)
 	}
+	write.ID, write.Command = request.ID, request.Command
+	if err == nil && e.principal.IsToken {
+		err = e.waitForTurn(write, now)
+	}
 	if err == nil {
-		write.ID, write.Command = request.ID, request.Command
 		replica.Propose(write, now)
 	}
 	return err
@@ -217,6 +234,7 @@ func (e *exchangeHandler) validateWrite(request *wire.ShardWrite, write *shard.W
 		if err := e.validateTransaction(request.Shard, reader.Depth, reader.Operations); err != nil {
 			return err
 		}
+		e.traffic.SampleWrite(reader.Operations)
 		write.IsWriteBack = write.IsWriteBack && reader.Depth > 0
 	}
 	if err := reader.Err(); err != nil {
@@ -254,6 +272,7 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 	}
 	var replica *shard.Replica
 	if err == nil {
+		e.traffic.SampleRead(request.Key)
 		replica, err = e.node.getServingReplica(keyspace.LocateKey(request.Key, e.shardCount))
 	}
 	if err != nil {
@@ -266,7 +285,7 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 			return
 		}
 		// The callback runs on an apply worker, which must not wait for a disk or a client.
-		e.node.listeners.reads.startRead(func() {
+		e.node.listeners.goroutines.startTask(func() {
 			select {
 			case e.readSlots <- struct{}{}:
 			case <-e.ctx.Done():

@@ -12,10 +12,9 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// newHandshakeHandle refuses a gRPC call of another protocol version, or one that is meant for another cluster. It precedes
+// newHandshakeHandle refuses a gRPC call of another protocol version, or one that is meant for another cluster or node. It precedes
 // authentication, since a caller takes the refusal of its credential as final.
 func (n *node) newHandshakeHandle() tap.ServerInHandle {
 	logger, warning := n.config.Logger, rate.Sometimes{Interval: time.Minute}
@@ -27,7 +26,11 @@ func (n *node) newHandshakeHandle() tap.ServerInHandle {
 			})
 			return ctx, err
 		}
-		return ctx, rpc.CheckClusterHeader(call.Header[wire.ClusterIDHeader], n.agent.GetClusterID())
+		recipient := rpc.Recipient{ClusterID: n.agent.GetClusterID(), Address: n.config.AdvertiseAddress}
+		if len(recipient.ClusterID) > 0 {
+			recipient.NodeID = n.agent.GetIdentity().NodeID
+		}
+		return ctx, recipient.CheckHeaders(call.Header)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
 	"syscall"
 	"time"
@@ -51,14 +52,11 @@ func getDescriptorShare(maxCount, eighths int) int {
 	return int(min(uint64(maxCount), limit.Cur/8*uint64(eighths)))
 }
 
-// limitConnections reports its refusals to monitor, which may be nil. A port that isShared with other nodes accepts an eighth more.
-func limitConnections(listener net.Listener, descriptorEighths int, isShared bool, monitor *health.Monitor, logger *slog.Logger) *rpc.LimitedListener {
-	maxCount, spareCount := getDescriptorShare(maxConnectionCount, descriptorEighths), 0
-	if isShared {
-		spareCount = maxCount / 8
-	}
+// limitConnections reports its refusals to monitor, which may be nil. It accepts an eighth more, for other nodes and for probes.
+func limitConnections(listener net.Listener, descriptorEighths int, monitor *health.Monitor, logger *slog.Logger) *rpc.LimitedListener {
+	maxCount := getDescriptorShare(maxConnectionCount, descriptorEighths)
 	warning := rate.Sometimes{Interval: time.Minute}
-	return rpc.LimitIdentifiedConnections(listener, maxCount, spareCount, func() {
+	return rpc.LimitConnections(listener, maxCount, maxCount/8, func() {
 		monitor.Observe(health.Connections, health.Period)
 		warning.Do(func() {
 			logger.Warn("refusing connections above the limit", "address", listener.Addr(), "limit", maxCount)
@@ -77,8 +75,21 @@ func newConnectionHandle(listener *rpc.LimitedListener) tap.ServerInHandle {
 		if !isNode && strings.HasPrefix(call.FullMethodName, auth.HealthMethodPrefix) || listener.IdentifyConnection(sender.Addr, isNode) {
 			return ctx, nil
 		}
-		return ctx, apierror.New(apierror.Unavailable, "this node has reached its limit of connections")
+		return ctx, errConnectionLimit
 	}
+}
+
+var errConnectionLimit = apierror.New(apierror.Unavailable, "this node has reached its limit of connections")
+
+// identifyHTTPClients applies the limit of listener to the connections on which next gets a request.
+func identifyHTTPClients(listener *rpc.LimitedListener, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if sender, _ := peer.FromContext(request.Context()); listener.IdentifyConnection(sender.Addr, false) {
+			next.ServeHTTP(response, request)
+		} else {
+			apierror.WriteHTTP(response, errConnectionLimit)
+		}
+	})
 }
 
 // isNodeStream reports whether the stream with context ctx is that of a node's gateway.

@@ -2,11 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/goheap"
+	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
 const maintenanceInterval = time.Second
@@ -21,6 +25,7 @@ func (n *node) runMaintenance(ctx context.Context) {
 	for {
 		memory.ReleaseIfDue()
 		n.measureDiskSpace()
+		n.sizeReserve()
 		if n.isDiskFull.Load() {
 			n.reportFullDisk(ctx)
 			// Leaderships that no peer with space can take stay here, and keep serving reads.
@@ -33,6 +38,24 @@ func (n *node) runMaintenance(ctx context.Context) {
 			return
 		case <-ticker.C:
 		case <-n.fs.blocked:
+		}
+	}
+}
+
+// loadCertificates waits while the certificate is not yet valid, as when the clock has not been set after a boot.
+func (n *node) loadCertificates(ctx context.Context) (err error) {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for {
+		n.certificates, err = certificate.LoadNode(n.config.TLS, n.config.getAdvertisedHost())
+		switch {
+		case err == nil || errors.Is(err, certificate.ErrExpired):
+			return err // A supervisor repeats this start, which a renewal or the clock may cure.
+		case !errors.Is(err, certificate.ErrNotYetValid):
+			return newConfigError("%v", err)
+		}
+		warning.Do(func() { n.logger.Warn("waiting for the certificate to become valid", "error", err) })
+		if !wait.Sleep(ctx, maintenanceInterval) {
+			return ctx.Err()
 		}
 	}
 }

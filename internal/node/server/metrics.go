@@ -9,26 +9,28 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
+	"github.com/fourwinds-freight/rootdiff/internal/node/traffic"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// metrics is a node's Prometheus registry. No metric has a label per shard, key or consumer.
+// metrics is a node's Prometheus registry. No metric has a label per shard or key, and those for tokens and consumers are bounded.
 type metrics struct {
 	registry       *prometheus.Registry
 	commitDuration prometheus.Histogram
 	writeCount     prometheus.Counter
+	traffic        *traffic.Meter
 }
 
 func newMetrics() *metrics {
 	m := &metrics{
-		registry: prometheus.NewRegistry(),
+		registry: prometheus.NewRegistry(), traffic: traffic.NewMeter(),
 		commitDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "rootdiff_commit_duration_seconds", Help: "Time from proposing an entry to applying it.",
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
 		}),
 		writeCount: prometheus.NewCounter(prometheus.CounterOpts{Name: "rootdiff_writes_total", Help: "Transactions committed as the leader."}),
 	}
-	m.registry.MustRegister(m.commitDuration, m.writeCount, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	m.registry.MustRegister(m.commitDuration, m.writeCount, m.traffic, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
@@ -79,7 +81,10 @@ func (n *node) collectReplication(output chan<- prometheus.Metric) {
 	emitGauge(output, "bulk_core_limit", n.scheduler.GetCoreLimit(admission.Bulk), "Cores that long diffs and snapshots may use.")
 	emitGauge(output, "batch_window_seconds", host.BatchWindow.Seconds(), "Time for which writes are collected into one entry.")
 	emitGauge(output, "pending_write_bytes", n.shards.GetPendingBytes(), "Size of the writes that are queued or proposed.")
+	emitCounter(output, "refused_writes", n.shards.GetRefusedWriteCount(), "Attempts of transactions that an overloaded shard refused.")
+	emitCounter(output, "bulk_write_turns", n.agent.GetBulkTurnCount(), "Batches of a token at full speed that were paced for the sake of other tokens.")
 	emitCounter(output, "proposals", host.ProposalCount, "Log entries proposed.")
+	emitCounter(output, "slow_path_proposals", host.SlowProposalCount, "Log entries proposed outside the fast path, as while a follower catches up.")
 	emitCounter(output, "log_truncated_entries", host.TruncatedEntryCount, "Entries of shards that have left the log. A replica that lacks one needs a snapshot.")
 	emitCounter(output, "elections", host.ElectionCount, "Elections started.")
 	emitCounter(output, "snapshots_sent", host.SnapshotsSent, "Replica snapshots sent.")
@@ -101,6 +106,7 @@ func (n *node) collectStorage(output chan<- prometheus.Metric) {
 	}
 	emitGauge(output, "disk_free_bytes", usage.AvailBytes, "Free space of the data directory's filesystem.")
 	emitGauge(output, "disk_reserve_bytes", getReserveBytes(usage), "Free space below which writes are refused.")
+	emitGauge(output, "disk_preallocated_bytes", n.reserve.getHeldBytes(), "Size of the file that keeps space for the log and for expiry.")
 	emitGauge(output, "erasure_overdue_seconds", n.eraser.getOverdueTime().Seconds(), "Time by which the erasure of deleted values is late.")
 	emitGauge(output, "log_bytes", log.RetainedBytes, "Length of the write-ahead log.")
 	emitCounter(output, "log_syncs", log.SyncCount, "Syncs of the write-ahead log.")
@@ -133,6 +139,7 @@ func (n *node) collectConsumers(output chan<- prometheus.Metric) {
 	emitCounter(output, "push_reads", pushes.ReadCount, "Diffs read for them.")
 	emitCounter(output, "push_messages", pushes.MessageCount, "Messages that carried them.")
 	emitCounter(output, "push_sent_bytes", pushes.BytesSent, "Bytes of those messages.")
+	emitCounter(output, "push_joins", pushes.JoinCount, "Requests to start a subscription.")
 	emitCounter(output, "push_subscriptions_ended", pushes.EndedCount, "Subscriptions that this node refused or ended. Their consumers join another replica or request pages.")
 	emitGauge(output, "client_memory_bytes", budget.UsedBytes, "Memory held for clients.")
 	emitGauge(output, "client_memory_limit_bytes", budget.LimitBytes, "Limit of the memory held for clients.")
@@ -156,6 +163,7 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	cluster := n.agent.Stats()
 	emitGauge(output, "retention_seconds", float64(n.agent.GetTopology().GetRetentionMs())/1000, "The cluster's retention period.")
 	emitGauge(output, "metadata_sync_age_seconds", cluster.SyncAge.Seconds(), "Time since the metadata leader answered this node.")
+	emitGauge(output, "standby_lag_seconds", cluster.StandbyLag.Seconds(), "Age of this node's most outdated standby replica. The metadata leader reports that of all nodes.")
 	emitGauge(output, "format_version", int(cluster.FormatVersion), "The format version that the cluster uses.")
 	emitGauge(output, "supported_format_version", wire.LatestFormatVersion, "The highest format version that this node's program supports.")
 	if n.certificates != nil {
@@ -178,4 +186,5 @@ func (n *node) collectCluster(output chan<- prometheus.Metric) {
 	emitGauge(output, "cluster_max_hold_usage_ratio", cluster.MaxHoldUsage, "The largest fraction of its hold's limit that a consumer has used.")
 	emitGauge(output, "cluster_max_held_bytes", cluster.MaxHeldBytes, "Disk space of the most expensive hold, in one copy of all shards.")
 	emitGauge(output, "cluster_unknown_lag_consumers", cluster.UnknownLagConsumerCount, "Named consumers that have not confirmed what they applied.")
+	collectNamedConsumers(output, cluster.SummariesByName)
 }

@@ -58,6 +58,7 @@ type node struct {
 	metrics      *metrics
 	// fs holds the data directory.
 	fs         *waitingFS
+	reserve    *diskReserve
 	fullDisks  fullDisks
 	admission  admission.Controller
 	scheduler  *admission.Scheduler
@@ -115,8 +116,9 @@ func runNode(parent context.Context, config Config) (err error) {
 	defer fail(nil)
 	n := &node{config: config, logger: config.Logger, fail: fail, metrics: newMetrics(), gates: newStartupGates(), health: health.NewMonitor(time.Now())}
 	n.fs = newWaitingFS(ctx, monitoredFS{config.Environment.FS, ctx, n.health, fail}, config.Logger)
-	n.fs.isAbandoned = n.abandonShardFile
-	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0))
+	n.reserve = openDiskReserve(config.Environment, config.DataDirectory)
+	n.fs.isAbandoned, n.fs.reserve, n.fs.getAccess = n.abandonShardFile, n.reserve, n.getReserveAccess
+	n.scheduler = admission.NewScheduler(ctx, &n.admission, runtime.GOMAXPROCS(0), config.Environment.ReadCPUTimes)
 	defer func() {
 		n.isStopping.Store(true)
 		for _, closer := range slices.Backward(n.closers) {
@@ -167,16 +169,15 @@ func (n *node) start(ctx context.Context) (err error) {
 	config := &n.config
 	n.dialOptions = []grpc.DialOption{rpc.WithDialer(config.Environment.Dial), rpc.WithDialLimiter(&n.dialLimiter), grpc.WithUserAgent(nodeUserAgent)}
 	if !config.TLS.IsEmpty() {
-		n.certificates, err = certificate.LoadNode(config.TLS, config.getAdvertisedHost())
-		if err != nil {
-			return newConfigError("%v", err)
+		if err := n.loadCertificates(ctx); err != nil {
+			return err
 		}
 		n.dialOptions = append(n.dialOptions, rpc.WithCredentials(n.certificates.NewPeerCredentials()))
 		go n.runCertificateReloads(ctx, n.logger)
 	}
 	n.agent, err = placement.NewAgent(placement.Config{
 		FS: n.fs, Directory: n.getPath(clusterDirectory),
-		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Zone: config.Zone, Release: config.Release,
+		GRPCAddress: config.AdvertiseAddress, HTTPAddress: config.getAdvertisedHTTPAddress(), Site: config.Site, Zone: config.Zone, Release: config.Release,
 		JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, DialOptions: n.dialOptions,
 		GetLoad: n.getLoad, GetHeldBytes: n.getHeldBytes, GetSlotVersion: n.getSlotVersion, OnFatal: n.fail, Logger: n.logger,
 	})
@@ -255,12 +256,16 @@ func (n *node) openShards(slots *doorbell.Slots) (err error) {
 	historyConfig.FS, historyConfig.JitterSeed, historyConfig.Logger = n.fs, rand.Uint64(), n.logger
 	historyConfig.ScrubPeriod, historyConfig.IsDiskLow, historyConfig.GetWritableBytes = n.config.ScrubPeriod, n.isDiskLow, n.getWritableBytes
 	historyConfig.Yield, historyConfig.MaxOpenFiles = n.scheduler.Yield, getDescriptorShare(maxOpenFileCount, 2)
+	historyConfig.GetRetention = func() time.Duration { return n.agent.GetRetention().Period }
+	historyConfig.GetReserveBytes = n.reserve.getHeldBytes
 	n.history = history.NewEnvironment(historyConfig)
 	n.addCloser(n.history)
 	n.shards, err = shard.NewManager(shard.Config{
 		FS: n.fs, Directory: n.getPath(shardsDirectory), History: n.history, Publisher: slots,
 		GetRetention:          n.agent.GetRetention,
+		ErasureDelay:          n.config.ErasureDelay,
 		IdempotencyIndexBytes: n.config.getIdempotencyIndexBytes(),
+		LacksBacklogSpace:     n.lacksBacklogSpace,
 		ObserveCommit:         n.metrics.observeCommit, OnFatal: n.fail,
 	})
 	if err != nil {
@@ -305,6 +310,7 @@ func (n *node) startDataPath(slots *doorbell.Slots) (err error) {
 		GetShard:        func(shardIndex uint32) (catchup.Shard, error) { return n.getServingReplica(shardIndex) },
 		Scheduler:       n.scheduler,
 		GetMinimumDepth: slots.GetMinimumDepth,
+		Standby:         standbyAccess{n},
 		CacheBytes:      n.config.CacheBytes / 4, MaxUndeliveredBytes: n.config.getMaxUndeliveredBytes(), Logger: n.logger,
 	})
 	n.addCleanup(n.catchup.Close)
@@ -316,7 +322,7 @@ func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter 
 		NodeID: n.identity.NodeID, Log: n.log, Transport: n.transport, Machines: machines, PreserveEntries: n.shards.PreserveEntries,
 		Health: raftobserver.Health{Monitor: n.health, Transport: n.transport}, Load: raftobserver.Load{Controller: &n.admission},
 		Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
-		IsDiskExhausted: n.isDiskBlocked, GetLocation: n.agent.GetLocation,
+		IsDiskExhausted: n.isDiskBlocked, GetLocation: n.agent.GetLocation, IsRemote: n.agent.IsRemote,
 	}
 }
 
@@ -355,7 +361,7 @@ func (n *node) getLoad() placement.Load {
 	load := placement.Load{
 		WriteCounts: map[uint32]uint64{}, Contents: map[uint32]placement.ShardContents{}, FreeDiskBytes: usage.AvailBytes, TotalDiskBytes: usage.TotalBytes,
 		IsDiskFull: n.isDiskFull.Load(), HealthProblem: n.getReportedProblem(), SubscriberCount: n.relay.Stats().SubscriberCount,
-		ExpiryStatuses: n.sweeper.ListStatuses(),
+		DiskWait: n.getLongestDiskWait(), ExpiryStatuses: n.sweeper.ListStatuses(),
 	}
 	for shardIndex, replica := range n.shards.ListReplicas() {
 		load.WriteCounts[shardIndex] = replica.GetWriteCount()

@@ -52,7 +52,7 @@ func (s *operationsService) serveCall(ctx context.Context, message *rootdiffv1.O
 	}
 	var response *rootdiffv1.OperationResponse
 	if err == nil {
-		response, err = s.executeWithinRate(call, func() (*rootdiffv1.OperationResponse, error) { return execute(replica, &call.OperationRequest) })
+		response, err = s.executeWithinRate(ctx, call, func() (*rootdiffv1.OperationResponse, error) { return execute(replica, &call.OperationRequest) })
 	}
 	if err != nil {
 		response = &rootdiffv1.OperationResponse{Error: apierror.ToProto(err)}

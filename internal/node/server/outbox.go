@@ -33,6 +33,8 @@ const (
 	typicalAnswerBytes = 16
 	// maxSpareBytes bounds the buffer that a stream keeps for the answers of writes.
 	maxSpareBytes = 16 << 10
+	// maxPooledBytes bounds the responses that a sendPool sends at once. They fit in one message.
+	maxPooledBytes = 32 << 10
 )
 
 var (
@@ -41,7 +43,7 @@ var (
 )
 
 // outbox batches the responses of one stream. Adding a response never blocks, so apply workers can
-// do it. The dispatcher of a request message sends the responses that are ready at its end, and runSender the later ones.
+// do it. The dispatcher of a request message sends the responses that are ready at its end, and runSender or a sendPool the later ones.
 //
 // A message costs the node and the client as much as twenty writes in it. So while the node proposes in
 // rounds, it tells the client when to send one message per round, and answers that with one message.
@@ -53,6 +55,9 @@ type outbox struct {
 	prepareRelease func(*rootdiffv1.Responses) func()
 	wake           chan struct{}
 	drained        chan struct{}
+	// pool and sender are nil unless the stream's messages travel in frames.
+	pool   *sendPool
+	sender *rpc.Sender
 
 	sendMutex sync.Mutex // Serializes SendMsg. Taken before mutex.
 	// spareWrites is the buffer of the write results that were sent last. sendMutex guards it.
@@ -183,12 +188,22 @@ func (o *outbox) countResponse(byteCount int, isUrgent bool) {
 	switch {
 	case o.isWoken:
 	case o.slot.window == 0 || isRoundEnd || isUrgent:
-		if o.isWoken = true; !o.isDispatching {
-			wait.Notify(o.wake)
-		}
+		o.isWoken = true
+		o.scheduleSend()
 	case isFirst:
 		o.timer.Reset(o.slot.window / resultDelayDivisor)
 		o.isTimerRunning = true
+	}
+}
+
+// scheduleSend requires the mutex.
+func (o *outbox) scheduleSend() {
+	switch {
+	case o.isDispatching:
+	case o.pool != nil && o.slot.clientTimeUs != 0 && !o.isDraining:
+		o.pool.addOutbox(o)
+	default:
+		wait.Notify(o.wake)
 	}
 }
 
@@ -229,6 +244,49 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
 	o.mutex.Lock()
+	messages := o.takeMessages(isHeartbeatDue)
+	o.mutex.Unlock()
+	for _, message := range messages {
+		o.queuedBytes.Add(int64(-message.byteCount))
+		tracked := o.account.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
+		if err := o.stream.SendMsg(tracked); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendWithoutBlocking leaves what is queued to runSender unless it is small and the client has taken all earlier messages.
+func (o *outbox) sendWithoutBlocking() {
+	if !o.sendMutex.TryLock() {
+		wait.Notify(o.wake)
+		return
+	}
+	defer o.sendMutex.Unlock()
+	var messages []queuedMessage
+	o.mutex.Lock()
+	// The context ends when the stream's token is revoked.
+	if o.getQueuedBytes() <= maxPooledBytes && o.sender.GetUnsentBytes() == 0 && !o.isDraining && o.stream.Context().Err() == nil {
+		messages = o.takeMessages(false)
+	} else {
+		wait.Notify(o.wake)
+	}
+	o.mutex.Unlock()
+	buffer := encodingBufferPool.Get().(*[]byte)
+	defer encodingBufferPool.Put(buffer)
+	for _, message := range messages {
+		o.queuedBytes.Add(int64(-message.byteCount))
+		*buffer = rpc.AppendMessage((*buffer)[:0], message.responses)
+		release := o.prepareRelease(message.responses)
+		_ = o.sender.Send(*buffer) // It fails only once the stream has ended.
+		release()
+	}
+}
+
+var encodingBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// takeMessages requires both mutexes.
+func (o *outbox) takeMessages(isHeartbeatDue bool) []queuedMessage {
 	if len(o.writes) > 0 {
 		sentWrites := o.writes
 		o.packWrites(o.spareWrites[:0])
@@ -236,7 +294,7 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 			o.spareWrites = nil
 		}
 	}
-	messages, slot := o.messages, o.slot
+	messages := o.messages
 	o.messages, o.isWoken, o.isEmpty = nil, false, true
 	if len(messages) == 0 && isHeartbeatDue && o.countUnanswered() > 0 {
 		messages = append(messages, queuedMessage{responses: &rootdiffv1.Responses{}})
@@ -244,18 +302,12 @@ func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 	if len(messages) > 0 || isHeartbeatDue {
 		o.restartHeartbeat()
 	}
-	o.mutex.Unlock()
 	for _, message := range messages {
-		o.queuedBytes.Add(int64(-message.byteCount))
-		if message.responses.Writes != nil && slot.clientTimeUs != 0 {
-			message.responses.SendSlotUs, message.responses.BatchWindowUs = slot.clientTimeUs, uint32(slot.window.Microseconds())
-		}
-		tracked := o.account.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
-		if err := o.stream.SendMsg(tracked); err != nil {
-			return err
+		if message.responses.Writes != nil && o.slot.clientTimeUs != 0 {
+			message.responses.SendSlotUs, message.responses.BatchWindowUs = o.slot.clientTimeUs, uint32(o.slot.window.Microseconds())
 		}
 	}
-	return nil
+	return messages
 }
 
 func isLargePage(page *rootdiffv1.PageReadResult) bool {

@@ -36,5 +36,8 @@ func (n *node) getPushReplica(shardIndex uint32) (push.Replica, error) {
 	if err != nil {
 		return push.Replica{}, err
 	}
-	return push.Replica{Store: replica.GetStore(), Slots: replica, ClockMs: replica.GetClockMs(), ConfirmedAt: replica.GetPublishedStatus().ConfirmedAt}, nil
+	status, placements := replica.GetPublishedStatus(), n.agent.GetTopology().GetShards()
+	hasFollowers := status.IsLeader && int(shardIndex) < len(placements) && len(placements[shardIndex].NodeIds) > 1
+	return push.Replica{Store: replica.GetStore(), Slots: replica, ClockMs: replica.GetClockMs(), ConfirmedAt: status.ConfirmedAt,
+		IsLeader: status.IsLeader, HasFollowers: hasFollowers}, nil
 }

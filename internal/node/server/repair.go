@@ -31,7 +31,7 @@ func (s historyService) Read(stream peerpb.History_ReadServer) error {
 			s.node.shards.RecordFormerMember(query.Shard, query.FormerMemberId)
 		}
 		return s.node.shards.OpenSource(query.Shard)
-	})
+	}, s.node.isDiskLow)
 }
 
 func (n *node) listDesiredNodes(shardIndex uint32) []uint32 {
@@ -48,9 +48,12 @@ const hungDiskTimeout = 10 * time.Second
 // isDiskBlocked reports whether a transfer to this node may wait for its disk indefinitely.
 func (n *node) isDiskBlocked() bool { return n.isDiskExhausted() || n.isDiskHung() }
 
-func (n *node) isDiskHung() bool {
+func (n *node) isDiskHung() bool { return n.getLongestDiskWait() >= hungDiskTimeout }
+
+// getLongestDiskWait returns the age of the oldest file operation that has not returned.
+func (n *node) getLongestDiskWait() time.Duration {
 	now := time.Now()
-	return max(n.health.GetLongestWait(health.Writes, now), n.health.GetLongestWait(health.Files, now)) >= hungDiskTimeout
+	return max(n.health.GetLongestWait(health.Writes, now), n.health.GetLongestWait(health.Files, now))
 }
 
 // startRepairs must precede the first opening of a replica. The caller must call stop before it closes the host.
@@ -58,6 +61,7 @@ func (n *node) startRepairs() (stop func()) {
 	var receivedBytes atomic.Uint64
 	peers := &historysync.Peers{
 		IsDiskExhausted: n.isDiskBlocked, ClusterID: n.identity.ClusterID[:], Pool: rpc.NewPool(n.dialOptions...), ResolveAddress: n.agent.ResolveAddress,
+		IsRemote:     n.agent.IsRemote,
 		ObserveBytes: func(byteCount int) { receivedBytes.Add(uint64(byteCount)) },
 	}
 	n.addCleanup(peers.Pool.Close)
@@ -68,7 +72,7 @@ func (n *node) startRepairs() (stop func()) {
 	return n.shards.StartRepairs(shard.RepairConfig{
 		NodeID: n.identity.NodeID, NewPeerSource: peers.NewSource, ListDesiredNodes: n.listDesiredNodes, BytesPerSecond: n.config.RepairBytesPerSecond,
 		SpanBytes: int(min(n.config.MemoryLimitBytes/spanMemoryDivisor, maxSpanBytes)), Yield: n.scheduler.Yield, IsDiskLow: n.isDiskLowNow, Logger: n.logger,
-		IsSoleCopy: n.agent.GetReplicaCount() == 1, IsSkippedGeneration: n.agent.IsSkippedGeneration,
+		IsSoleCopy: n.agent.GetReplicaCount() == 1, IsSkippedGeneration: n.agent.IsSkippedGeneration, IsRemoteStandby: n.agent.IsRemoteStandby,
 	})
 }
 

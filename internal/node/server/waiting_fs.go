@@ -13,13 +13,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
 const spaceRetryInterval = 100 * time.Millisecond
 
 // waitingFS repeats an operation that fails for lack of space until it succeeds or ctx ends. To its
 // users a full disk is a slow disk: they acknowledge nothing meanwhile and continue afterwards. A
-// failed fsync is never repeated, because the kernel may have dropped the data.
+// failed fsync is never repeated, because the kernel may have dropped the data. The output of a merge does not wait.
 type waitingFS struct {
 	vfs.FS
 	ctx    context.Context
@@ -29,6 +30,9 @@ type waitingFS struct {
 	blocked     chan struct{}
 	// isAbandoned may be nil. Once it is true for a file, its creation and its writes stop waiting, and fail with errAbandoned.
 	isAbandoned func(path string) bool
+	// reserve may be nil. It requires getAccess.
+	reserve   *diskReserve
+	getAccess func(path string) reserveAccess
 }
 
 var errAbandoned = fmt.Errorf("%w: the disk is full, and the file is no longer needed", os.ErrNotExist)
@@ -39,6 +43,15 @@ func newWaitingFS(ctx context.Context, inner vfs.FS, logger *slog.Logger) *waiti
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// useReserve runs operation, which adds about byteCount bytes, with as much of the reserve as it needs and access allows.
+func (w *waitingFS) useReserve(access reserveAccess, byteCount int, operation func() error) error {
+	err := operation()
+	for ; isOutOfSpace(err) && w.reserve.release(access, byteCount); err = operation() {
+		wait.Notify(w.blocked)
+	}
+	return err
 }
 
 func (w *waitingFS) retryOperation(operation func() error) error {
@@ -59,48 +72,69 @@ func (w *waitingFS) retryOperation(operation func() error) error {
 	return err
 }
 
-func (w *waitingFS) retryFileOperation(path string, operation func() error) error {
+func (w *waitingFS) retryFileOperation(path string, category vfs.DiskWriteCategory, byteCount int, operation func() error) error {
+	switch category {
+	case history.MergeCategory:
+		return operation()
+	case history.ExpiryCategory:
+		return w.useReserve(wholeReserve, byteCount, operation)
+	}
+	var err error
 	return w.retryOperation(func() error {
-		err := operation()
-		if isOutOfSpace(err) && w.isAbandoned != nil && w.isAbandoned(path) {
+		// What expiry frees must first make the next expiry possible.
+		mayWrite := err == nil || !w.reserve.refill() || w.getAccess(path) == wholeReserve
+		if mayWrite {
+			err = operation()
+		}
+		switch {
+		case !isOutOfSpace(err):
+		case w.isAbandoned != nil && w.isAbandoned(path):
 			return errAbandoned
+		case mayWrite && w.reserve != nil:
+			return w.useReserve(w.getAccess(path), byteCount, operation)
 		}
 		return err
 	})
 }
 
-func (w *waitingFS) openFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
+func (w *waitingFS) openFile(path string, category vfs.DiskWriteCategory, open func() (vfs.File, error)) (vfs.File, error) {
 	var file vfs.File
-	if err := w.retryFileOperation(path, func() (err error) { file, err = open(); return err }); err != nil {
+	if err := w.retryFileOperation(path, category, 0, func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return waitingFile{file, w, path}, nil
+	return waitingFile{file, w, path, category}, nil
 }
 
 func (w *waitingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return w.openFile(name, func() (vfs.File, error) { return w.FS.Create(name, category) })
+	return w.openFile(name, category, func() (vfs.File, error) { return w.FS.Create(name, category) })
 }
 
 func (w *waitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return w.openFile(name, func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
+	return w.openFile(name, category, func() (vfs.File, error) { return w.FS.OpenReadWrite(name, category, options...) })
+}
+
+// retryDirectoryChange may use all of the reserve, since it takes a block or two and may complete an expiry.
+func (w *waitingFS) retryDirectoryChange(change func() error) error {
+	return w.retryOperation(func() error { return w.useReserve(wholeReserve, 0, change) })
 }
 
 func (w *waitingFS) Rename(oldName, newName string) error {
-	return w.retryOperation(func() error { return w.FS.Rename(oldName, newName) })
+	return w.retryDirectoryChange(func() error { return w.FS.Rename(oldName, newName) })
 }
 
 func (w *waitingFS) MkdirAll(directory string, mode os.FileMode) error {
-	return w.retryOperation(func() error { return w.FS.MkdirAll(directory, mode) })
+	return w.retryDirectoryChange(func() error { return w.FS.MkdirAll(directory, mode) })
 }
 
 type waitingFile struct {
 	vfs.File
-	fs   *waitingFS
-	path string
+	fs       *waitingFS
+	path     string
+	category vfs.DiskWriteCategory
 }
 
 func (f waitingFile) Write(data []byte) (writtenBytes int, err error) {
-	err = f.fs.retryFileOperation(f.path, func() error {
+	err = f.fs.retryFileOperation(f.path, f.category, len(data), func() error {
 		count, err := f.File.Write(data[writtenBytes:])
 		writtenBytes += count
 		return err
@@ -109,6 +143,6 @@ func (f waitingFile) Write(data []byte) (writtenBytes int, err error) {
 }
 
 func (f waitingFile) WriteAt(data []byte, offset int64) (writtenBytes int, err error) {
-	err = f.fs.retryFileOperation(f.path, func() (err error) { writtenBytes, err = f.File.WriteAt(data, offset); return err })
+	err = f.fs.retryFileOperation(f.path, f.category, len(data), func() (err error) { writtenBytes, err = f.File.WriteAt(data, offset); return err })
 	return writtenBytes, err
 }

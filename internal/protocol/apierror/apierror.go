@@ -51,6 +51,9 @@ const errorInfoDomain = "rootdiff"
 // of any other node may come from another cluster at a reused address, and so says nothing about the credential.
 const clusterCheckedKey = "cluster_checked"
 
+// misdirectedKey marks the status of an Error with IsMisdirected.
+const misdirectedKey = "misdirected"
+
 var statusesByCode = map[Code]struct {
 	grpc codes.Code
 	http int
@@ -87,6 +90,8 @@ type Error struct {
 	MayApply bool
 	// KnownIndex is the index with which to open a new session after SessionExpired.
 	KnownIndex uint64
+	// IsMisdirected is true if the call has reached another node than the one that its address means, and had no effect.
+	IsMisdirected bool
 }
 
 // New returns an Error with a formatted message.
@@ -109,6 +114,8 @@ func (e *Error) GRPCStatus() *status.Status {
 	info := &errdetails.ErrorInfo{Domain: errorInfoDomain, Reason: string(e.Code)}
 	if e.Code == Unauthenticated {
 		info.Metadata = map[string]string{clusterCheckedKey: "true"}
+	} else if e.IsMisdirected {
+		info.Metadata = map[string]string{misdirectedKey: "true"}
 	}
 	detailed, _ := status.New(grpcCode, shortenMessage(e.Message)).WithDetails(info)
 	return detailed
@@ -145,7 +152,7 @@ func Convert(err error) *Error {
 			if Code(info.Reason) == Unauthenticated && info.Metadata[clusterCheckedKey] == "" {
 				return newEarlierReleaseError(grpcStatus)
 			}
-			return &Error{Code: Code(info.Reason), Message: grpcStatus.Message()}
+			return &Error{Code: Code(info.Reason), Message: grpcStatus.Message(), IsMisdirected: info.Metadata[misdirectedKey] != ""}
 		}
 	}
 	if grpcStatus.Code() == codes.Unimplemented {

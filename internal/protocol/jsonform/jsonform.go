@@ -5,6 +5,7 @@ package jsonform
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -153,6 +154,44 @@ func (o object) addShardRoot(root *client.ShardRoot) object {
 // AppendWriteResult appends {"shard", "epoch", "generation", "changed"}.
 func AppendWriteResult(buffer []byte, result client.WriteResult) []byte {
 	return beginObject(buffer).addNumber("shard", uint64(result.Shard)).addPosition(result.Position).addBool("changed", result.Changed).end()
+}
+
+// AppendWriteOutcomes appends {"results": [...]}, each as AppendWriteResult or AppendError does.
+func AppendWriteOutcomes(buffer []byte, outcomes []client.WriteOutcome) []byte {
+	return beginObject(buffer).addList("results", len(outcomes), func(buffer []byte, index int) []byte {
+		if err := outcomes[index].Err; err != nil {
+			return AppendError(buffer, err)
+		}
+		return AppendWriteResult(buffer, outcomes[index].WriteResult)
+	}).end()
+}
+
+// AppendOptionalRecords appends {"records": [...]}, each as AppendOptionalRecord does.
+func AppendOptionalRecords(buffer []byte, records []client.OptionalRecord, hasValueHashes bool) []byte {
+	const overheadBytes = 128
+	byteCount := overheadBytes
+	for index := range records {
+		byteCount += overheadBytes + (len(records[index].Key)+len(records[index].Value))*5/4
+	}
+	return beginObject(slices.Grow(buffer, byteCount)).addList("records", len(records), func(buffer []byte, index int) []byte {
+		return AppendOptionalRecord(buffer, &records[index], hasValueHashes)
+	}).end()
+}
+
+// AppendOptionalRecord appends {"key", "found"}, and for a key that exists "value" and optionally "value_hash".
+func AppendOptionalRecord(buffer []byte, record *client.OptionalRecord, hasValueHash bool) []byte {
+	o := beginObject(buffer).addBytes("key", record.Key).addBool("found", record.Found)
+	if record.Found {
+		if o = o.addBytes("value", record.Value); hasValueHash {
+			o = o.addHash("value_hash", record.ValueHash)
+		}
+	}
+	return o.end()
+}
+
+// AppendCount appends {"count"}.
+func AppendCount(buffer []byte, recordCount uint64) []byte {
+	return beginObject(buffer).addNumber("count", recordCount).end()
 }
 
 // AppendError appends {"code", "message"}.

@@ -31,12 +31,16 @@ func (o object) addNumber(name string, value uint64) object {
 }
 
 func (o object) addNumbers(name string, values []uint32) object {
+	return o.addList(name, len(values), func(buffer []byte, index int) []byte { return strconv.AppendUint(buffer, uint64(values[index]), 10) })
+}
+
+func (o object) addList(name string, itemCount int, appendItem func(buffer []byte, index int) []byte) object {
 	o = append(o.addName(name), '[')
-	for index, value := range values {
+	for index := range itemCount {
 		if index > 0 {
 			o = append(o, ',')
 		}
-		o = strconv.AppendUint(o, uint64(value), 10)
+		o = appendItem(o, index)
 	}
 	return append(o, ']')
 }

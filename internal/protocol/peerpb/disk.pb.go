@@ -75,7 +75,9 @@ func (x *FullDiskReport) GetIsExhausted() bool {
 }
 
 type FullDiskResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For an exhausted disk: the shards that the responder leads, and of which the sender has a replica.
+	Retentions    []*ShardRetention `protobuf:"bytes,1,rep,name=retentions,proto3" json:"retentions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -110,6 +112,142 @@ func (*FullDiskResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_disk_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *FullDiskResponse) GetRetentions() []*ShardRetention {
+	if x != nil {
+		return x.Retentions
+	}
+	return nil
+}
+
+// ShardRetention is what a shard keeps after the committed entry at index.
+type ShardRetention struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	HorizonMs     uint64                 `protobuf:"varint,3,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	Holds         []*ShardRetention_Hold `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRetention) Reset() {
+	*x = ShardRetention{}
+	mi := &file_internal_protocol_peerpb_disk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRetention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRetention) ProtoMessage() {}
+
+func (x *ShardRetention) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_disk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRetention.ProtoReflect.Descriptor instead.
+func (*ShardRetention) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_disk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardRetention) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardRetention) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardRetention) GetHorizonMs() uint64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
+func (x *ShardRetention) GetHolds() []*ShardRetention_Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type ShardRetention_Hold struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FromGeneration uint64                 `protobuf:"varint,1,opt,name=from_generation,json=fromGeneration,proto3" json:"from_generation,omitempty"`
+	ToGeneration   uint64                 `protobuf:"varint,2,opt,name=to_generation,json=toGeneration,proto3" json:"to_generation,omitempty"`
+	HorizonMs      uint64                 `protobuf:"varint,3,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ShardRetention_Hold) Reset() {
+	*x = ShardRetention_Hold{}
+	mi := &file_internal_protocol_peerpb_disk_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRetention_Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRetention_Hold) ProtoMessage() {}
+
+func (x *ShardRetention_Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_disk_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRetention_Hold.ProtoReflect.Descriptor instead.
+func (*ShardRetention_Hold) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_disk_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *ShardRetention_Hold) GetFromGeneration() uint64 {
+	if x != nil {
+		return x.FromGeneration
+	}
+	return 0
+}
+
+func (x *ShardRetention_Hold) GetToGeneration() uint64 {
+	if x != nil {
+		return x.ToGeneration
+	}
+	return 0
+}
+
+func (x *ShardRetention_Hold) GetHorizonMs() uint64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_disk_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_disk_proto_rawDesc = "" +
@@ -117,8 +255,22 @@ const file_internal_protocol_peerpb_disk_proto_rawDesc = "" +
 	"#internal/protocol/peerpb/disk.proto\x12\x10rootdiff.peer.v2\"L\n" +
 	"\x0eFullDiskReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
-	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"\x12\n" +
-	"\x10FullDiskResponse2c\n" +
+	"\fis_exhausted\x18\x02 \x01(\bR\visExhausted\"T\n" +
+	"\x10FullDiskResponse\x12@\n" +
+	"\n" +
+	"retentions\x18\x01 \x03(\v2 .rootdiff.peer.v2.ShardRetentionR\n" +
+	"retentions\"\x8d\x02\n" +
+	"\x0eShardRetention\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x03 \x01(\x04R\thorizonMs\x12;\n" +
+	"\x05holds\x18\x04 \x03(\v2%.rootdiff.peer.v2.ShardRetention.HoldR\x05holds\x1as\n" +
+	"\x04Hold\x12'\n" +
+	"\x0ffrom_generation\x18\x01 \x01(\x04R\x0efromGeneration\x12#\n" +
+	"\rto_generation\x18\x02 \x01(\x04R\ftoGeneration\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x03 \x01(\x04R\thorizonMs2c\n" +
 	"\tDiskSpace\x12V\n" +
 	"\x0eReportFullDisk\x12 .rootdiff.peer.v2.FullDiskReport\x1a\".rootdiff.peer.v2.FullDiskResponseB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
@@ -134,19 +286,23 @@ func file_internal_protocol_peerpb_disk_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_disk_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_protocol_peerpb_disk_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_peerpb_disk_proto_goTypes = []any{
-	(*FullDiskReport)(nil),   // 0: rootdiff.peer.v2.FullDiskReport
-	(*FullDiskResponse)(nil), // 1: rootdiff.peer.v2.FullDiskResponse
+	(*FullDiskReport)(nil),      // 0: rootdiff.peer.v2.FullDiskReport
+	(*FullDiskResponse)(nil),    // 1: rootdiff.peer.v2.FullDiskResponse
+	(*ShardRetention)(nil),      // 2: rootdiff.peer.v2.ShardRetention
+	(*ShardRetention_Hold)(nil), // 3: rootdiff.peer.v2.ShardRetention.Hold
 }
 var file_internal_protocol_peerpb_disk_proto_depIdxs = []int32{
-	0, // 0: rootdiff.peer.v2.DiskSpace.ReportFullDisk:input_type -> rootdiff.peer.v2.FullDiskReport
-	1, // 1: rootdiff.peer.v2.DiskSpace.ReportFullDisk:output_type -> rootdiff.peer.v2.FullDiskResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: rootdiff.peer.v2.FullDiskResponse.retentions:type_name -> rootdiff.peer.v2.ShardRetention
+	3, // 1: rootdiff.peer.v2.ShardRetention.holds:type_name -> rootdiff.peer.v2.ShardRetention.Hold
+	0, // 2: rootdiff.peer.v2.DiskSpace.ReportFullDisk:input_type -> rootdiff.peer.v2.FullDiskReport
+	1, // 3: rootdiff.peer.v2.DiskSpace.ReportFullDisk:output_type -> rootdiff.peer.v2.FullDiskResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_disk_proto_init() }
@@ -160,7 +316,7 @@ func file_internal_protocol_peerpb_disk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_disk_proto_rawDesc), len(file_internal_protocol_peerpb_disk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

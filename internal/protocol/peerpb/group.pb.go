@@ -25,7 +25,7 @@ const (
 type CursorMode int32
 
 const (
-	// A migrated group, until its first member joins.
+	// A migrated group, or one that is being removed, until its first member joins.
 	CursorMode_CURSOR_MODE_UNSPECIFIED CursorMode = 0
 	// The members store them. The cluster keeps the confirmed ones only for the lag and for holds.
 	CursorMode_CURSOR_MODE_OWN CursorMode = 1
@@ -137,6 +137,12 @@ type GroupRecord struct {
 	// The credential whose share of the limits the group uses, or empty.
 	Credential string     `protobuf:"bytes,3,opt,name=credential,proto3" json:"credential,omitempty"`
 	Mode       CursorMode `protobuf:"varint,4,opt,name=mode,proto3,enum=rootdiff.peer.v2.CursorMode" json:"mode,omitempty"`
+	// As in rootdiff.v1.FollowRequest.
+	IsStandbyOnly bool `protobuf:"varint,45,opt,name=is_standby_only,json=isStandbyOnly,proto3" json:"is_standby_only,omitempty"`
+	// The group has dropped is_standby_only, and the standby site may not have stored that.
+	AwaitsStandby bool `protobuf:"varint,46,opt,name=awaits_standby,json=awaitsStandby,proto3" json:"awaits_standby,omitempty"`
+	// The ClusterState.forced_version of the last recovery that the shards' min_unknown_lease_id accounts for.
+	ForcedVersion uint64 `protobuf:"varint,47,opt,name=forced_version,json=forcedVersion,proto3" json:"forced_version,omitempty"`
 	// The last heartbeat or confirmation, and the live members at that time.
 	ContactUnixMs int64  `protobuf:"varint,5,opt,name=contact_unix_ms,json=contactUnixMs,proto3" json:"contact_unix_ms,omitempty"`
 	MemberCount   uint32 `protobuf:"varint,6,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
@@ -204,6 +210,27 @@ func (x *GroupRecord) GetMode() CursorMode {
 	return CursorMode_CURSOR_MODE_UNSPECIFIED
 }
 
+func (x *GroupRecord) GetIsStandbyOnly() bool {
+	if x != nil {
+		return x.IsStandbyOnly
+	}
+	return false
+}
+
+func (x *GroupRecord) GetAwaitsStandby() bool {
+	if x != nil {
+		return x.AwaitsStandby
+	}
+	return false
+}
+
+func (x *GroupRecord) GetForcedVersion() uint64 {
+	if x != nil {
+		return x.ForcedVersion
+	}
+	return 0
+}
+
 func (x *GroupRecord) GetContactUnixMs() int64 {
 	if x != nil {
 		return x.ContactUnixMs
@@ -252,7 +279,15 @@ type GroupShard struct {
 	// cursor starts a snapshot, or is from the middle of one.
 	IsInSnapshot bool `protobuf:"varint,15,opt,name=is_in_snapshot,json=isInSnapshot,proto3" json:"is_in_snapshot,omitempty"`
 	// The holder may still apply a batch of an earlier lease, which this active one has not yet repeated.
-	IsInherited   bool `protobuf:"varint,16,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	IsInherited bool `protobuf:"varint,16,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	// The group has added is_standby_only, and has not caught up since, so its sink may have values that only one site has stored.
+	MayExceedStandby bool `protobuf:"varint,17,opt,name=may_exceed_standby,json=mayExceedStandby,proto3" json:"may_exceed_standby,omitempty"`
+	// Unless 0, a recovery of the metadata group may have lost a lease with this or a higher ID, so the shard's holder is unknown.
+	MinUnknownLeaseId uint64 `protobuf:"varint,18,opt,name=min_unknown_lease_id,json=minUnknownLeaseId,proto3" json:"min_unknown_lease_id,omitempty"`
+	// Unless the lease is free: the hash of the holder's run_id, or 0 for none.
+	RunHash uint64 `protobuf:"fixed64,19,opt,name=run_hash,json=runHash,proto3" json:"run_hash,omitempty"`
+	// The lease is inherited from another run, whose batches no confirmation has covered yet.
+	HasOtherRun   bool `protobuf:"varint,20,opt,name=has_other_run,json=hasOtherRun,proto3" json:"has_other_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +434,34 @@ func (x *GroupShard) GetIsInherited() bool {
 	return false
 }
 
+func (x *GroupShard) GetMayExceedStandby() bool {
+	if x != nil {
+		return x.MayExceedStandby
+	}
+	return false
+}
+
+func (x *GroupShard) GetMinUnknownLeaseId() uint64 {
+	if x != nil {
+		return x.MinUnknownLeaseId
+	}
+	return 0
+}
+
+func (x *GroupShard) GetRunHash() uint64 {
+	if x != nil {
+		return x.RunHash
+	}
+	return 0
+}
+
+func (x *GroupShard) GetHasOtherRun() bool {
+	if x != nil {
+		return x.HasOtherRun
+	}
+	return false
+}
+
 // GroupChange creates, updates or removes a group. An update lists only the shards that it adds or replaces.
 type GroupChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +519,7 @@ var File_internal_protocol_peerpb_group_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/peerpb/group.proto\x12\x10rootdiff.peer.v2\"\x90\x02\n" +
+	"$internal/protocol/peerpb/group.proto\x12\x10rootdiff.peer.v2\"\x86\x03\n" +
 	"\vGroupRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\tR\binstance\x12\x1e\n" +
@@ -464,9 +527,12 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"credential\x18\x03 \x01(\tR\n" +
 	"credential\x120\n" +
 	"\x04mode\x18\x04 \x01(\x0e2\x1c.rootdiff.peer.v2.CursorModeR\x04mode\x12&\n" +
+	"\x0fis_standby_only\x18- \x01(\bR\risStandbyOnly\x12%\n" +
+	"\x0eawaits_standby\x18. \x01(\bR\rawaitsStandby\x12%\n" +
+	"\x0eforced_version\x18/ \x01(\x04R\rforcedVersion\x12&\n" +
 	"\x0fcontact_unix_ms\x18\x05 \x01(\x03R\rcontactUnixMs\x12!\n" +
 	"\fmember_count\x18\x06 \x01(\rR\vmemberCount\x124\n" +
-	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\xdb\x04\n" +
+	"\x06shards\x18\a \x03(\v2\x1c.rootdiff.peer.v2.GroupShardR\x06shards\"\xf9\x05\n" +
 	"\n" +
 	"GroupShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -490,7 +556,11 @@ const file_internal_protocol_peerpb_group_proto_rawDesc = "" +
 	"\x16confirmed_batch_number\x18\r \x01(\x04R\x14confirmedBatchNumber\x12,\n" +
 	"\x12final_batch_number\x18\x0e \x01(\x04R\x10finalBatchNumber\x12$\n" +
 	"\x0eis_in_snapshot\x18\x0f \x01(\bR\fisInSnapshot\x12!\n" +
-	"\fis_inherited\x18\x10 \x01(\bR\visInherited\"c\n" +
+	"\fis_inherited\x18\x10 \x01(\bR\visInherited\x12,\n" +
+	"\x12may_exceed_standby\x18\x11 \x01(\bR\x10mayExceedStandby\x12/\n" +
+	"\x14min_unknown_lease_id\x18\x12 \x01(\x04R\x11minUnknownLeaseId\x12\x19\n" +
+	"\brun_hash\x18\x13 \x01(\x06R\arunHash\x12\"\n" +
+	"\rhas_other_run\x18\x14 \x01(\bR\vhasOtherRun\"c\n" +
 	"\vGroupChange\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.rootdiff.peer.v2.GroupRecordR\x06record\x12\x1d\n" +
 	"\n" +

@@ -100,10 +100,12 @@ func (HistoryQuery_Kind) EnumDescriptor() ([]byte, []int) {
 
 type HistoryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Kind  HistoryQuery_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.peer.v2.HistoryQuery_Kind" json:"kind,omitempty"`
-	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	From  *v1.Root               `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
-	To    *v1.Root               `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	// True if the reader is in another site than the source.
+	IsRemote bool              `protobuf:"varint,45,opt,name=is_remote,json=isRemote,proto3" json:"is_remote,omitempty"`
+	Kind     HistoryQuery_Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=rootdiff.peer.v2.HistoryQuery_Kind" json:"kind,omitempty"`
+	Shard    uint32            `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	From     *v1.Root          `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	To       *v1.Root          `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	// The last key of the previous page and, for versions, the generation of its last version.
 	AfterKey        []byte       `protobuf:"bytes,5,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	AfterGeneration uint64       `protobuf:"varint,6,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
@@ -143,6 +145,13 @@ func (x *HistoryQuery) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HistoryQuery.ProtoReflect.Descriptor instead.
 func (*HistoryQuery) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_history_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *HistoryQuery) GetIsRemote() bool {
+	if x != nil {
+		return x.IsRemote
+	}
+	return false
 }
 
 func (x *HistoryQuery) GetKind() HistoryQuery_Kind {
@@ -370,8 +379,9 @@ var File_internal_protocol_peerpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_history_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v2\x1a\x1dapi/rootdiff/v1/replica.proto\"\xa8\x04\n" +
-	"\fHistoryQuery\x127\n" +
+	"&internal/protocol/peerpb/history.proto\x12\x10rootdiff.peer.v2\x1a\x1dapi/rootdiff/v1/replica.proto\"\xc5\x04\n" +
+	"\fHistoryQuery\x12\x1b\n" +
+	"\tis_remote\x18- \x01(\bR\bisRemote\x127\n" +
 	"\x04kind\x18\x01 \x01(\x0e2#.rootdiff.peer.v2.HistoryQuery.KindR\x04kind\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +
 	"\x04from\x18\x03 \x01(\v2\x11.rootdiff.v1.RootR\x04from\x12!\n" +

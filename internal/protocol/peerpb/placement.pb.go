@@ -49,8 +49,10 @@ type ClusterState struct {
 	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
 	// The version at which the metadata group was last forced, or 0. Every record has at least this version.
 	ForcedVersion uint64 `protobuf:"varint,40,opt,name=forced_version,json=forcedVersion,proto3" json:"forced_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version at which the primary site last changed, or 0.
+	PrimarySiteVersion uint64 `protobuf:"varint,45,opt,name=primary_site_version,json=primarySiteVersion,proto3" json:"primary_site_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterState) Reset() {
@@ -195,6 +197,13 @@ func (x *ClusterState) GetForcedVersion() uint64 {
 	return 0
 }
 
+func (x *ClusterState) GetPrimarySiteVersion() uint64 {
+	if x != nil {
+		return x.PrimarySiteVersion
+	}
+	return 0
+}
+
 type NodeRecord struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -307,9 +316,13 @@ type PlacementRecord struct {
 	// The desired nodes that had no vote when the move in progress added them.
 	TargetNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=target_node_ids,json=targetNodeIds,proto3" json:"target_node_ids,omitempty"`
 	// One for each time that the shard was forced, in ascending order.
-	Gaps          []*GenerationGap `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*GenerationGap `protobuf:"bytes,10,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The nodes that should keep a replica without a vote. None of them is in placement.node_ids.
+	StandbyNodeIds []uint32 `protobuf:"varint,11,rep,packed,name=standby_node_ids,json=standbyNodeIds,proto3" json:"standby_node_ids,omitempty"`
+	// True from the completion of the group's first standby replica, for as long as the cluster has a standby site.
+	HasStandbyCopy bool `protobuf:"varint,12,opt,name=has_standby_copy,json=hasStandbyCopy,proto3" json:"has_standby_copy,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PlacementRecord) Reset() {
@@ -375,6 +388,20 @@ func (x *PlacementRecord) GetGaps() []*GenerationGap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *PlacementRecord) GetStandbyNodeIds() []uint32 {
+	if x != nil {
+		return x.StandbyNodeIds
+	}
+	return nil
+}
+
+func (x *PlacementRecord) GetHasStandbyCopy() bool {
+	if x != nil {
+		return x.HasStandbyCopy
+	}
+	return false
 }
 
 type TokenSet struct {
@@ -482,9 +509,12 @@ func (x *TokenRecord) GetSecretHash() []byte {
 }
 
 type TokenRates struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Rates         []*TokenRate           `protobuf:"bytes,2,rep,name=rates,proto3" json:"rates,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Rates  []*TokenRate           `protobuf:"bytes,2,rep,name=rates,proto3" json:"rates,omitempty"`
+	// A request names the tokens that have lately written at the node. A response names up to two light tokens of the cluster.
+	LightTokens   []string `protobuf:"bytes,3,rep,name=light_tokens,json=lightTokens,proto3" json:"light_tokens,omitempty"`
+	BulkTokens    []string `protobuf:"bytes,4,rep,name=bulk_tokens,json=bulkTokens,proto3" json:"bulk_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +559,20 @@ func (x *TokenRates) GetNodeId() uint32 {
 func (x *TokenRates) GetRates() []*TokenRate {
 	if x != nil {
 		return x.Rates
+	}
+	return nil
+}
+
+func (x *TokenRates) GetLightTokens() []string {
+	if x != nil {
+		return x.LightTokens
+	}
+	return nil
+}
+
+func (x *TokenRates) GetBulkTokens() []string {
+	if x != nil {
+		return x.BulkTokens
 	}
 	return nil
 }
@@ -1996,8 +2040,12 @@ type IdentifyResponse struct {
 	// True until the cluster has the nodes that "cluster init" asked for, and so has no shards.
 	IsAwaitingNodes bool           `protobuf:"varint,8,opt,name=is_awaiting_nodes,json=isAwaitingNodes,proto3" json:"is_awaiting_nodes,omitempty"`
 	Fence           *RecoveryFence `protobuf:"bytes,9,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The responder's own --advertise.
+	AdvertisedAddress string `protobuf:"bytes,20,opt,name=advertised_address,json=advertisedAddress,proto3" json:"advertised_address,omitempty"`
+	// As in FetchStateResponse.
+	HasLeader     bool `protobuf:"varint,10,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -2084,6 +2132,20 @@ func (x *IdentifyResponse) GetFence() *RecoveryFence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetAdvertisedAddress() string {
+	if x != nil {
+		return x.AdvertisedAddress
+	}
+	return ""
+}
+
+func (x *IdentifyResponse) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
 }
 
 type JoinRequest struct {
@@ -2311,8 +2373,10 @@ type SyncResponse struct {
 	AddressHints []*AddressHint `protobuf:"bytes,4,rep,name=address_hints,json=addressHints,proto3" json:"address_hints,omitempty"`
 	// When the state was last known to be current, relative to the arrival of the request. Unset if never.
 	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,6,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The responder.
+	NodeId        uint32 `protobuf:"varint,20,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -2376,6 +2440,13 @@ func (x *SyncResponse) GetAddressHints() []*AddressHint {
 func (x *SyncResponse) GetConfirmationOffsetMs() int64 {
 	if x != nil && x.ConfirmationOffsetMs != nil {
 		return *x.ConfirmationOffsetMs
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
 	}
 	return 0
 }
@@ -2706,7 +2777,9 @@ type NodeReport struct {
 	FreeDiskBytes   uint64           `protobuf:"varint,4,opt,name=free_disk_bytes,json=freeDiskBytes,proto3" json:"free_disk_bytes,omitempty"`
 	TotalDiskBytes  uint64           `protobuf:"varint,5,opt,name=total_disk_bytes,json=totalDiskBytes,proto3" json:"total_disk_bytes,omitempty"`
 	IsDiskFull      bool             `protobuf:"varint,6,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	SubscriberCount uint32           `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
+	// The age of the oldest file operation that has not returned.
+	DiskWaitMs      uint64 `protobuf:"varint,70,opt,name=disk_wait_ms,json=diskWaitMs,proto3" json:"disk_wait_ms,omitempty"`
+	SubscriberCount uint32 `protobuf:"varint,7,opt,name=subscriber_count,json=subscriberCount,proto3" json:"subscriber_count,omitempty"`
 	// The version of the program.
 	Release string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	// The highest format version that the program supports.
@@ -2723,8 +2796,12 @@ type NodeReport struct {
 	HasUnsavedTokens bool `protobuf:"varint,40,opt,name=has_unsaved_tokens,json=hasUnsavedTokens,proto3" json:"has_unsaved_tokens,omitempty"`
 	// As in rootdiff.v1.NodeStatus.
 	DiskProofProblem string `protobuf:"bytes,41,opt,name=disk_proof_problem,json=diskProofProblem,proto3" json:"disk_proof_problem,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The age of the state of the node's most outdated standby replica, or 0 if it has none.
+	StandbyLagMs uint64 `protobuf:"varint,45,opt,name=standby_lag_ms,json=standbyLagMs,proto3" json:"standby_lag_ms,omitempty"`
+	// A standby replica has not been current since the node started, so standby_lag_ms is a lower bound.
+	IsStandbyLagUnknown bool `protobuf:"varint,46,opt,name=is_standby_lag_unknown,json=isStandbyLagUnknown,proto3" json:"is_standby_lag_unknown,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -2799,6 +2876,13 @@ func (x *NodeReport) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *NodeReport) GetDiskWaitMs() uint64 {
+	if x != nil {
+		return x.DiskWaitMs
+	}
+	return 0
+}
+
 func (x *NodeReport) GetSubscriberCount() uint32 {
 	if x != nil {
 		return x.SubscriberCount
@@ -2860,6 +2944,20 @@ func (x *NodeReport) GetDiskProofProblem() string {
 		return x.DiskProofProblem
 	}
 	return ""
+}
+
+func (x *NodeReport) GetStandbyLagMs() uint64 {
+	if x != nil {
+		return x.StandbyLagMs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsStandbyLagUnknown() bool {
+	if x != nil {
+		return x.IsStandbyLagUnknown
+	}
+	return false
 }
 
 type ReplicaReport struct {
@@ -3072,7 +3170,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xed\x05\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\x9f\x06\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -3091,7 +3189,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\fexpiry_rules\x18< \x03(\v2\x17.rootdiff.v1.ExpiryRuleR\vexpiryRules\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
-	"\x0eforced_version\x18( \x01(\x04R\rforcedVersionJ\x04\b\f\x10\r\"\xe3\x02\n" +
+	"\x0eforced_version\x18( \x01(\x04R\rforcedVersion\x120\n" +
+	"\x14primary_site_version\x18- \x01(\x04R\x12primarySiteVersionJ\x04\b\f\x10\r\"\xe3\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -3101,25 +3200,30 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0einitial_shards\x18\x05 \x03(\v2!.rootdiff.peer.v2.PlacementRecordR\rinitialShards\x12/\n" +
 	"\x14may_hold_token_lease\x18\x06 \x01(\bR\x11mayHoldTokenLease\x129\n" +
 	"\x19has_replaced_lease_holder\x18\a \x01(\bR\x16hasReplacedLeaseHolder\x12\x17\n" +
-	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xd9\x01\n" +
+	"\ais_lost\x18\b \x01(\bR\x06isLost\"\xad\x02\n" +
 	"\x0fPlacementRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x129\n" +
 	"\tplacement\x18\x03 \x01(\v2\x1b.rootdiff.v1.ShardPlacementR\tplacement\x12&\n" +
 	"\x0ftarget_node_ids\x18\x04 \x03(\rR\rtargetNodeIds\x123\n" +
 	"\x04gaps\x18\n" +
-	" \x03(\v2\x1f.rootdiff.peer.v2.GenerationGapR\x04gaps\"]\n" +
+	" \x03(\v2\x1f.rootdiff.peer.v2.GenerationGapR\x04gaps\x12(\n" +
+	"\x10standby_node_ids\x18\v \x03(\rR\x0estandbyNodeIds\x12(\n" +
+	"\x10has_standby_copy\x18\f \x01(\bR\x0ehasStandbyCopy\"]\n" +
 	"\bTokenSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.rootdiff.peer.v2.TokenRecordR\arecords\"X\n" +
 	"\vTokenRecord\x12(\n" +
 	"\x05token\x18\x01 \x01(\v2\x12.rootdiff.v1.TokenR\x05token\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"X\n" +
+	"secretHash\"\x9c\x01\n" +
 	"\n" +
 	"TokenRates\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x121\n" +
-	"\x05rates\x18\x02 \x03(\v2\x1b.rootdiff.peer.v2.TokenRateR\x05rates\"M\n" +
+	"\x05rates\x18\x02 \x03(\v2\x1b.rootdiff.peer.v2.TokenRateR\x05rates\x12!\n" +
+	"\flight_tokens\x18\x03 \x03(\tR\vlightTokens\x12\x1f\n" +
+	"\vbulk_tokens\x18\x04 \x03(\tR\n" +
+	"bulkTokens\"M\n" +
 	"\tTokenRate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x01R\x06writes\x12\x14\n" +
@@ -3253,7 +3357,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x11is_marker_deleted\x18\x04 \x01(\bR\x0fisMarkerDeleted\"W\n" +
 	"\x0fIdentifyRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\xcd\x02\n" +
+	"\x0ejoin_addresses\x18\x03 \x03(\tR\rjoinAddressesJ\x04\b\x02\x10\x03\"\x9b\x03\n" +
 	"\x10IdentifyResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
@@ -3265,7 +3369,11 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x12registered_address\x18\x05 \x01(\tR\x11registeredAddress\x12)\n" +
 	"\x10listed_addresses\x18\a \x03(\tR\x0flistedAddresses\x12*\n" +
 	"\x11is_awaiting_nodes\x18\b \x01(\bR\x0fisAwaitingNodes\x125\n" +
-	"\x05fence\x18\t \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fenceJ\x04\b\x06\x10\a\"r\n" +
+	"\x05fence\x18\t \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\x12-\n" +
+	"\x12advertised_address\x18\x14 \x01(\tR\x11advertisedAddress\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\n" +
+	" \x01(\bR\thasLeaderJ\x04\b\x06\x10\a\"r\n" +
 	"\vJoinRequest\x12%\n" +
 	"\x04node\x18\x01 \x01(\v2\x11.rootdiff.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x1d\n" +
@@ -3285,14 +3393,15 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v2.NodeReportR\x06report\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
 	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
-	"\"\x9d\x02\n" +
+	"\"\xb6\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
 	"isRecorded\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
 	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v2.AddressHintR\faddressHints\x129\n" +
-	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01B\x19\n" +
+	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01\x12\x17\n" +
+	"\anode_id\x18\x14 \x01(\rR\x06nodeIdB\x19\n" +
 	"\x17_confirmation_offset_msJ\x04\b\x05\x10\x06\"\xea\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
 	"\n" +
@@ -3321,7 +3430,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\vAddressHint\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12!\n" +
 	"\fgrpc_address\x18\x02 \x01(\tR\vgrpcAddress\x12%\n" +
-	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\x95\x06\n" +
+	"\x0erecord_version\x18\x03 \x01(\x04R\rrecordVersion\"\x92\a\n" +
 	"\n" +
 	"NodeReport\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12)\n" +
@@ -3330,7 +3439,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ffree_disk_bytes\x18\x04 \x01(\x04R\rfreeDiskBytes\x12(\n" +
 	"\x10total_disk_bytes\x18\x05 \x01(\x04R\x0etotalDiskBytes\x12 \n" +
 	"\fis_disk_full\x18\x06 \x01(\bR\n" +
-	"isDiskFull\x12)\n" +
+	"isDiskFull\x12 \n" +
+	"\fdisk_wait_ms\x18F \x01(\x04R\n" +
+	"diskWaitMs\x12)\n" +
 	"\x10subscriber_count\x18\a \x01(\rR\x0fsubscriberCount\x12\x18\n" +
 	"\arelease\x18\b \x01(\tR\arelease\x128\n" +
 	"\x18supported_format_version\x18\t \x01(\rR\x16supportedFormatVersion\x12J\n" +
@@ -3340,7 +3451,9 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x0ehealth_problem\x18\x15 \x01(\tR\rhealthProblem\x120\n" +
 	"\x14unreachable_node_ids\x18\x19 \x03(\rR\x12unreachableNodeIds\x12,\n" +
 	"\x12has_unsaved_tokens\x18( \x01(\bR\x10hasUnsavedTokens\x12,\n" +
-	"\x12disk_proof_problem\x18) \x01(\tR\x10diskProofProblem\x1a<\n" +
+	"\x12disk_proof_problem\x18) \x01(\tR\x10diskProofProblem\x12$\n" +
+	"\x0estandby_lag_ms\x18- \x01(\x04R\fstandbyLagMs\x123\n" +
+	"\x16is_standby_lag_unknown\x18. \x01(\bR\x13isStandbyLagUnknown\x1a<\n" +
 	"\x0eHeldBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\n" +

@@ -32,8 +32,10 @@ type RecoveryFence struct {
 	// with an empty disk, and is a survivor.
 	LostNodeIds     []uint32 `protobuf:"varint,3,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	ReplacedNodeIds []uint32 `protobuf:"varint,4,rep,packed,name=replaced_node_ids,json=replacedNodeIds,proto3" json:"replaced_node_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The lost nodes that were in the primary site when they were declared, sorted.
+	LostPrimaryNodeIds []uint32 `protobuf:"varint,5,rep,packed,name=lost_primary_node_ids,json=lostPrimaryNodeIds,proto3" json:"lost_primary_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoveryFence) Reset() {
@@ -90,6 +92,13 @@ func (x *RecoveryFence) GetLostNodeIds() []uint32 {
 func (x *RecoveryFence) GetReplacedNodeIds() []uint32 {
 	if x != nil {
 		return x.ReplacedNodeIds
+	}
+	return nil
+}
+
+func (x *RecoveryFence) GetLostPrimaryNodeIds() []uint32 {
+	if x != nil {
+		return x.LostPrimaryNodeIds
 	}
 	return nil
 }
@@ -162,9 +171,12 @@ type GenerationGap struct {
 	AfterGeneration  uint64                 `protobuf:"varint,1,opt,name=after_generation,json=afterGeneration,proto3" json:"after_generation,omitempty"`
 	BeforeGeneration uint64                 `protobuf:"varint,2,opt,name=before_generation,json=beforeGeneration,proto3" json:"before_generation,omitempty"`
 	// The epoch of the root at before_generation.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in ForcedGroup.
+	ReplicaId         uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	KeepsStandbyRoots bool   `protobuf:"varint,5,opt,name=keeps_standby_roots,json=keepsStandbyRoots,proto3" json:"keeps_standby_roots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GenerationGap) Reset() {
@@ -216,6 +228,20 @@ func (x *GenerationGap) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *GenerationGap) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *GenerationGap) GetKeepsStandbyRoots() bool {
+	if x != nil {
+		return x.KeepsStandbyRoots
+	}
+	return false
 }
 
 // VoterSets is a Raft configuration, in replica IDs.
@@ -304,6 +330,7 @@ type ReplicaInspection struct {
 	IsLeader              bool                   `protobuf:"varint,12,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	ConfirmedUnixMs       int64                  `protobuf:"varint,13,opt,name=confirmed_unix_ms,json=confirmedUnixMs,proto3" json:"confirmed_unix_ms,omitempty"`
 	Term                  uint64                 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	StandbyIndex          uint64                 `protobuf:"varint,15,opt,name=standby_index,json=standbyIndex,proto3" json:"standby_index,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -436,6 +463,13 @@ func (x *ReplicaInspection) GetTerm() uint64 {
 	return 0
 }
 
+func (x *ReplicaInspection) GetStandbyIndex() uint64 {
+	if x != nil {
+		return x.StandbyIndex
+	}
+	return 0
+}
+
 // ForcedGroup is multiraft.ForceRequest, for the replica on node_id.
 type ForcedGroup struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -446,9 +480,11 @@ type ForcedGroup struct {
 	Index              uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
 	ConfigurationIndex uint64                 `protobuf:"varint,6,opt,name=configuration_index,json=configurationIndex,proto3" json:"configuration_index,omitempty"`
 	// The replica's commit index. Other replicas may differ from it after that.
-	CommitIndex   uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// True if the replica has every root that was stored in two sites.
+	KeepsStandbyRoots bool `protobuf:"varint,8,opt,name=keeps_standby_roots,json=keepsStandbyRoots,proto3" json:"keeps_standby_roots,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForcedGroup) Reset() {
@@ -530,6 +566,13 @@ func (x *ForcedGroup) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *ForcedGroup) GetKeepsStandbyRoots() bool {
+	if x != nil {
+		return x.KeepsStandbyRoots
+	}
+	return false
+}
+
 type RecoveryAcknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -570,12 +613,13 @@ var File_internal_protocol_peerpb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"'internal/protocol/peerpb/recovery.proto\x12\x10rootdiff.peer.v2\"\x81\x02\n" +
+	"'internal/protocol/peerpb/recovery.proto\x12\x10rootdiff.peer.v2\"\xb4\x02\n" +
 	"\rRecoveryFence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12L\n" +
 	"\tsurvivors\x18\x02 \x03(\v2..rootdiff.peer.v2.RecoveryFence.SurvivorsEntryR\tsurvivors\x12\"\n" +
 	"\rlost_node_ids\x18\x03 \x03(\rR\vlostNodeIds\x12*\n" +
-	"\x11replaced_node_ids\x18\x04 \x03(\rR\x0freplacedNodeIds\x1a<\n" +
+	"\x11replaced_node_ids\x18\x04 \x03(\rR\x0freplacedNodeIds\x121\n" +
+	"\x15lost_primary_node_ids\x18\x05 \x03(\rR\x12lostPrimaryNodeIds\x1a<\n" +
 	"\x0eSurvivorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"~\n" +
@@ -583,16 +627,19 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x125\n" +
-	"\x05fence\x18\x03 \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\"}\n" +
+	"\x05fence\x18\x03 \x01(\v2\x1f.rootdiff.peer.v2.RecoveryFenceR\x05fence\"\xcc\x01\n" +
 	"\rGenerationGap\x12)\n" +
 	"\x10after_generation\x18\x01 \x01(\x04R\x0fafterGeneration\x12+\n" +
 	"\x11before_generation\x18\x02 \x01(\x04R\x10beforeGeneration\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"|\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\x12.\n" +
+	"\x13keeps_standby_roots\x18\x05 \x01(\bR\x11keepsStandbyRoots\"|\n" +
 	"\tVoterSets\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xa5\x04\n" +
+	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xca\x04\n" +
 	"\x11ReplicaInspection\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -612,7 +659,8 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\rlacks_history\x18\v \x01(\bR\flacksHistory\x12\x1b\n" +
 	"\tis_leader\x18\f \x01(\bR\bisLeader\x12*\n" +
 	"\x11confirmed_unix_ms\x18\r \x01(\x03R\x0fconfirmedUnixMs\x12\x12\n" +
-	"\x04term\x18\x0e \x01(\x04R\x04term\"\xd9\x01\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04term\x12#\n" +
+	"\rstandby_index\x18\x0f \x01(\x04R\fstandbyIndex\"\x89\x02\n" +
 	"\vForcedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -621,7 +669,8 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12/\n" +
 	"\x13configuration_index\x18\x06 \x01(\x04R\x12configurationIndex\x12!\n" +
-	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\"\x19\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12.\n" +
+	"\x13keeps_standby_roots\x18\b \x01(\bR\x11keepsStandbyRoots\"\x19\n" +
 	"\x17RecoveryAcknowledgementB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net"
 	"net/netip"
@@ -27,8 +26,8 @@ type ClusterCensus struct {
 	resolvedAddresses [][]string
 	answers           []censusAnswer
 	refusals          []*apierror.Error
-	// lastFailure is the latest error that is no refusal.
-	lastFailure *apierror.Error
+	// failures has the errors that are no refusals.
+	failures []*apierror.Error
 }
 
 type censusAnswer struct {
@@ -49,7 +48,7 @@ func (c *ClusterCensus) AddFailure(err *apierror.Error) {
 	case apierror.Unauthenticated, apierror.PermissionDenied, apierror.InvalidArgument:
 		c.refusals = append(c.refusals, err)
 	default:
-		c.lastFailure = err
+		c.failures = append(c.failures, err)
 	}
 }
 
@@ -123,6 +122,27 @@ func (c *ClusterCensus) GetRefusal() *apierror.Error {
 	if len(c.refusals) > 0 && (c.HasClusterID || 2*len(c.refusals) > len(c.Addresses)) {
 		return c.refusals[0]
 	}
+	return c.getHandshakeRefusal()
+}
+
+// getHandshakeRefusal returns unauthenticated if most of the asked nodes have refused this client's certificate, or if a known
+// cluster has replaced its CA. Any one node may have a wrong clock, or belong to another cluster.
+func (c *ClusterCensus) getHandshakeRefusal() *apierror.Error {
+	askedCount := max(len(c.Addresses), len(c.answers)+len(c.refusals)+len(c.failures))
+	var refused, untrusted []*apierror.Error
+	for _, failure := range c.failures {
+		if IsCertificateRefusal(failure) {
+			refused = append(refused, failure)
+		} else if IsUnknownAuthority(failure) {
+			untrusted = append(untrusted, failure)
+		}
+	}
+	switch {
+	case 2*len(refused) > askedCount:
+		return apierror.New(apierror.Unauthenticated, "%s", refused[0].Message)
+	case c.HasClusterID && len(untrusted) == askedCount && askedCount > 0:
+		return apierror.New(apierror.Unauthenticated, "%s", untrusted[0].Message)
+	}
 	return nil
 }
 
@@ -142,5 +162,8 @@ func (c *ClusterCensus) ExplainFailure() *apierror.Error {
 		return apierror.New(apierror.Unavailable, "no cluster answered; %d of the %d addresses, which may belong to another cluster, refused the request: %s",
 			len(c.refusals), len(c.Addresses), c.refusals[0].Message)
 	}
-	return cmp.Or(c.lastFailure, apierror.New(apierror.Unavailable, "no node of a cluster answered"))
+	if len(c.failures) > 0 {
+		return c.failures[len(c.failures)-1]
+	}
+	return apierror.New(apierror.Unavailable, "no node of a cluster answered")
 }

@@ -128,6 +128,16 @@ func (c codec) Marshal(message any) (mem.BufferSlice, error) {
 		data := encodingPool.Get(size)
 		_, err := message.MarshalToSizedBufferVT(*data)
 		return mem.BufferSlice{mem.NewBuffer(data, encodingPool)}, err
+	case proto.Message:
+		if size := proto.Size(message); !mem.IsBelowBufferPoolingThreshold(size) {
+			data := encodingPool.Get(size)
+			encoded, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*data)[:0], message)
+			if err != nil {
+				return nil, err
+			}
+			*data = encoded
+			return mem.BufferSlice{mem.NewBuffer(data, encodingPool)}, nil
+		}
 	}
 	return encoding.GetCodecV2(grpcproto.Name).Marshal(message)
 }

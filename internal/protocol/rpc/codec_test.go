@@ -1,11 +1,14 @@
 package rpc
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 )
@@ -57,5 +60,18 @@ func TestMalformedFieldDoesNotHideNestedMessages(t *testing.T) {
 		var received rootdiffv1.Requests
 		require.Error(t, codec{maxNestedCount: 100}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &received), name)
 		require.Empty(t, received.Pages, name)
+	}
+}
+
+func TestMessageWithoutFastEncoderGetsABufferOfItsSize(t *testing.T) {
+	for _, byteCount := range []int{1, 40 << 10, 600 << 10} {
+		sent := wrapperspb.String(strings.Repeat("x", byteCount))
+		buffers, err := codec{}.Marshal(sent)
+		require.NoError(t, err)
+		require.Less(t, cap(buffers[0].ReadOnlyData()), 2*byteCount+16)
+		var received wrapperspb.StringValue
+		require.NoError(t, proto.Unmarshal(buffers.Materialize(), &received))
+		require.Equal(t, sent.Value, received.Value)
+		buffers.Free()
 	}
 }

@@ -16,15 +16,10 @@ func IsClosed(connection net.Conn) bool {
 }
 
 // LimitConnections returns a TCP listener that calls onRefusal and closes a new connection while
-// maxCount others are open.
-func LimitConnections(listener net.Listener, maxCount int, onRefusal func()) *LimitedListener {
-	return LimitIdentifiedConnections(listener, maxCount, 0, onRefusal)
-}
-
-// LimitIdentifiedConnections is LimitConnections for a port that nodes share with clients. Nothing tells them apart when
+// maxCount others are open. Clients share a port with nodes or probes, and nothing tells them apart when
 // they connect, so it accepts spareCount more connections, and IdentifyConnection applies maxCount to clients. When those
 // are used up too, a new connection replaces the oldest one that is not identified.
-func LimitIdentifiedConnections(listener net.Listener, maxCount, spareCount int, onRefusal func()) *LimitedListener {
+func LimitConnections(listener net.Listener, maxCount, spareCount int, onRefusal func()) *LimitedListener {
 	return &LimitedListener{Listener: listener, maxCount: maxCount, spareCount: spareCount, onRefusal: onRefusal,
 		connections: map[addressPair]net.Conn{}, unidentified: map[net.Addr]*list.Element{}}
 }
@@ -49,6 +44,7 @@ type LimitedListener struct {
 	// their elements by the identity of RemoteAddr.
 	unidentifiedQueue list.List
 	unidentified      map[net.Addr]*list.Element
+	isClosed          bool
 }
 
 func (l *LimitedListener) Accept() (net.Conn, error) {
@@ -58,7 +54,7 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		excess := l.addConnection(connection)
-		if excess == connection {
+		if excess == connection && !l.hasClosed() {
 			l.onRefusal()
 		}
 		if excess != nil {
@@ -75,6 +71,9 @@ func (l *LimitedListener) Accept() (net.Conn, error) {
 func (l *LimitedListener) addConnection(connection net.Conn) (excess net.Conn) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isClosed {
+		return connection
+	}
 	if len(l.connections) >= l.pruneCount {
 		l.pruneConnections()
 	}
@@ -140,6 +139,29 @@ func (l *LimitedListener) IdentifyConnection(remote net.Addr, isNode bool) (isOp
 		_ = connection.Close()
 	}
 	return isOpen
+}
+
+func (l *LimitedListener) hasClosed() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isClosed
+}
+
+// CloseConnections closes the unidentified connections, with includesIdentified also the others, and every later one. gRPC and
+// net/http would wait for a client that stays silent in its handshake, or that does not read the end of TLS.
+func (l *LimitedListener) CloseConnections(includesIdentified bool) {
+	var selected []net.Conn
+	l.mutex.Lock()
+	l.isClosed = true
+	for _, connection := range l.connections {
+		if includesIdentified || l.unidentified[connection.RemoteAddr()] != nil {
+			selected = append(selected, connection)
+		}
+	}
+	l.mutex.Unlock()
+	for _, connection := range selected {
+		_ = connection.Close()
+	}
 }
 
 // FindConnection returns the accepted connection with these addresses, which may be closed, or nil.

@@ -15,7 +15,7 @@ func TestLimitConnections(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	var refusalCount atomic.Int32
-	limited, accepted := LimitConnections(listener, maxCount, func() { refusalCount.Add(1) }), make(chan net.Conn)
+	limited, accepted := LimitConnections(listener, maxCount, 0, func() { refusalCount.Add(1) }), make(chan net.Conn)
 	go func() {
 		for connection, err := limited.Accept(); err == nil; connection, err = limited.Accept() {
 			accepted <- connection

@@ -55,11 +55,13 @@ func NewDialer(source net.IP) Dialer {
 			return nil, err
 		}
 		var failures []error
-		for _, ipAddress := range ipAddresses {
+		for _, ipAddress := range defaultAddressOrder.sortIPAddresses(address, ipAddresses) {
 			connection, err := dialIPAddress(ctx, source, net.JoinHostPort(ipAddress, port))
 			if err == nil {
+				limitHandshakeSilence(address, connection)
 				return connection, nil
 			}
+			defaultAddressOrder.recordFailure(address, ipAddress)
 			failures = append(failures, err)
 		}
 		return nil, selectDialError(failures)

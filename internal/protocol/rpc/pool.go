@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
@@ -26,12 +27,16 @@ type Pool struct {
 
 type pooledConnection struct {
 	*grpc.ClientConn
-	dial Dialer
+	address string
+	dial    Dialer
 	// socket is the latest result of dial.
 	socket atomic.Pointer[net.Conn]
 }
 
 func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	if previous := c.getSocket(); previous != nil && c.GetState() == connectivity.TransientFailure {
+		RejectSocket(address, previous) // Its handshake has failed, or a later dial.
+	}
 	connection, err := c.dial(ctx, address)
 	// The kernel would keep sending the data of a closed socket, also after the process has exited. An abandoned
 	// write could then overwrite a later one, such as that of the restarted program.
@@ -43,6 +48,21 @@ func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.
 		c.socket.Store(&connection)
 	}
 	return connection, err
+}
+
+func (c *pooledConnection) getSocket() net.Conn {
+	if socket := c.socket.Load(); socket != nil {
+		return *socket
+	}
+	return nil
+}
+
+// handleCallEnd closes a socket that leads to another node than its address means. The next call resolves the address again.
+func (c *pooledConnection) handleCallEnd(err error) {
+	if socket := c.getSocket(); err != nil && socket != nil && apierror.Convert(err).IsMisdirected {
+		RejectSocket(c.address, socket)
+		_ = socket.Close()
+	}
 }
 
 // NewPool returns a pool that dials with NewFramedDialOptions and options. Set a dialer with WithDialer,
@@ -73,8 +93,9 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	if connection := p.connections[address]; connection != nil {
 		return connection.ClientConn, nil
 	}
-	connection := &pooledConnection{dial: p.redials.wrapDialer(p.dial)}
-	options := NewFramedDialOptions(slices.Concat([]grpc.DialOption{grpc.WithContextDialer(connection.dialSocket)}, p.options)...)
+	connection := &pooledConnection{address: address, dial: p.redials.wrapDialer(p.dial)}
+	ownOptions := []grpc.DialOption{grpc.WithContextDialer(connection.dialSocket), grpc.WithDefaultCallOptions(grpc.OnFinish(connection.handleCallEnd))}
+	options := NewFramedDialOptions(slices.Concat(ownOptions, p.options)...)
 	var err error
 	connection.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
@@ -89,22 +110,23 @@ func (p *Pool) GetSocket(address string) net.Conn {
 	p.mutex.Lock()
 	connection := p.connections[address]
 	p.mutex.Unlock()
-	if connection == nil || connection.socket.Load() == nil {
+	if connection == nil {
 		return nil
 	}
-	return *connection.socket.Load()
+	return connection.getSocket()
 }
 
 // GetDialLimiter returns the limiter of the pool's redials.
 func (p *Pool) GetDialLimiter() *DialLimiter { return p.redials }
 
-// Reset closes connection, which Get returned for address, so that the next Get dials anew. Call it
-// when a connection falls silent: after a partition, TCP's retransmission backoff keeps the old one
+// Reset closes connection, which Get returned for address, so that the next Get dials anew, and prefers
+// another IP address. Call it when a connection falls silent: after a partition, TCP's retransmission backoff keeps the old one
 // silent for minutes. Also call it for an address that is no longer needed, to end redialling.
 func (p *Pool) Reset(address string, connection *grpc.ClientConn) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if pooled := p.connections[address]; pooled != nil && pooled.ClientConn == connection {
+		RejectSocket(address, pooled.getSocket())
 		p.removeLocked(address, connection)
 	}
 }
@@ -123,6 +145,9 @@ func (p *Pool) Close() {
 	p.mutex.Unlock()
 	var closers sync.WaitGroup
 	for _, connection := range connections {
+		if state := connection.GetState(); state == connectivity.Connecting || state == connectivity.TransientFailure {
+			RejectSocket(connection.address, connection.getSocket())
+		}
 		closers.Go(func() { _ = connection.Close() })
 	}
 	closers.Wait()

@@ -11,8 +11,9 @@ const (
 	// tcpRTOMaxMs is the socket option TCP_RTO_MAX_MS of Linux 6.15, and maxRetransmissionInterval its least value.
 	tcpRTOMaxMs               = 44
 	maxRetransmissionInterval = time.Second
-	// unacknowledgedTimeout is about the kernel's default, which would otherwise shrink with the interval.
-	unacknowledgedTimeout = 15 * time.Minute
+	// unacknowledgedTimeout replaces the kernel's default, which would shrink with the interval. It also overrides
+	// keepalive, so it equals the time in which Go's keepalive detects a lost peer.
+	unacknowledgedTimeout = 150 * time.Second
 )
 
 // limitRetransmissionBackoff makes TCP resume within a second of the end of packet loss. By default the interval

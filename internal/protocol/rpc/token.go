@@ -9,19 +9,22 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
-type tokenCredentials map[string]string
+// TokenSource is NewTokenCredentials for a token that can change.
+type TokenSource func() string
 
 // NewTokenCredentials sends token as a bearer token with every call. It also works in plaintext, so
 // the caller must check each address with ValidateTokenAddress.
 func NewTokenCredentials(token string) credentials.PerRPCCredentials {
-	return tokenCredentials{"authorization": "Bearer " + token}
+	return TokenSource(func() string { return token })
 }
 
-func (t tokenCredentials) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return t, nil
+// GetRequestMetadata implements credentials.PerRPCCredentials.
+func (getToken TokenSource) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + getToken()}, nil
 }
 
-func (tokenCredentials) RequireTransportSecurity() bool { return false }
+// RequireTransportSecurity implements credentials.PerRPCCredentials.
+func (TokenSource) RequireTransportSecurity() bool { return false }
 
 // ValidateToken refuses a token that gRPC cannot send, which would make every node seem unavailable.
 func ValidateToken(token string) error {

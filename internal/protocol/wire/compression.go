@@ -6,6 +6,9 @@ import (
 	"github.com/minio/minlz"
 )
 
+// MaxDecompressedBytes bounds the result of DecompressChanges.
+const MaxDecompressedBytes = minlz.MaxBlockSize
+
 // GetMaxCompressedBytes returns the capacity that CompressChanges needs for byteCount bytes.
 func GetMaxCompressedBytes(byteCount int) int { return minlz.MaxEncodedLen(byteCount) }
 
@@ -16,7 +19,7 @@ func CompressChanges(buffer, changes []byte) ([]byte, error) {
 }
 
 // DecompressChanges is the inverse of CompressChanges. allocate returns an empty slice with the given capacity,
-// which is at most 8 MiB.
+// which is at most MaxDecompressedBytes.
 func DecompressChanges(compressed []byte, allocate func(byteCount int) []byte) ([]byte, error) {
 	isMinLZ, byteCount, err := minlz.IsMinLZ(compressed)
 	if err != nil {

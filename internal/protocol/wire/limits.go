@@ -17,6 +17,8 @@ const (
 	MaxIdempotencyKeyBytes = 256
 	MaxPrefixCount         = 256
 	MaxShardCount          = 4096
+	// A WriteMany or GetMany of the public API has at most MaxRequestItems writes or keys, and MaxRequestOperations in all.
+	MaxRequestItems, MaxRequestOperations = 10_000, 100_000
 	// MaxDepth is the deepest write-back that is accepted.
 	MaxDepth = 32
 	// MaxUnacknowledgedWrites bounds the results that a session retains.

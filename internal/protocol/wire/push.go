@@ -14,6 +14,8 @@ const (
 	MinPushHeartbeatInterval = 250 * time.Millisecond
 	// FingerprintBytes is the size of a change's element of Push.Fingerprints.
 	FingerprintBytes = 4
+	// compressedPushFlag shares a byte with Push.Depth.
+	compressedPushFlag = 0x80
 )
 
 // PushHeartbeat begins each message of a push stream.
@@ -23,6 +25,8 @@ type PushHeartbeat struct {
 	// ConfirmationAge applies to each shard that has had a push and no end. With this message, the receiver has all
 	// changes that were committed that long before Clock.
 	ConfirmationAge time.Duration
+	// PushAge is how long before Clock each root in this message was current.
+	PushAge time.Duration
 	// Interval is the time within which the next message is due, while the stream has a subscription.
 	Interval time.Duration
 	// Retention is the cluster's retention period, or 0 if that is unknown.
@@ -35,15 +39,22 @@ func GetMaxCursorDelay(retention time.Duration) time.Duration {
 	return (GetRetentionMargin(retention) - GetRetentionMargin(0)) / 2
 }
 
+// GetMaxPushAge returns for how long after it was current a pushed root may be delivered. That is within the retention margin, and
+// within the lifetime of a slot.
+func GetMaxPushAge(retention time.Duration) time.Duration {
+	return min(max(retention/200, 1500*time.Millisecond), 5*time.Second)
+}
+
 // AppendPushHeartbeat appends a packed heartbeat.
 func AppendPushHeartbeat(buffer []byte, h PushHeartbeat) []byte {
-	return AppendUvarints(buffer, uint64(h.Clock), uint64(h.ConfirmationAge.Milliseconds()), uint64(h.Interval.Milliseconds()), uint64(h.Retention.Milliseconds()))
+	return AppendUvarints(buffer, uint64(h.Clock), uint64(h.ConfirmationAge.Milliseconds()), uint64(h.PushAge.Milliseconds()),
+		uint64(h.Interval.Milliseconds()), uint64(h.Retention.Milliseconds()))
 }
 
 // ReadPushHeartbeat reads a packed heartbeat.
 func (d *Decoder) ReadPushHeartbeat() PushHeartbeat {
 	readMilliseconds := func() time.Duration { return time.Duration(d.ReadUvarint()) * time.Millisecond }
-	return PushHeartbeat{time.Duration(d.ReadUvarint()), readMilliseconds(), readMilliseconds(), readMilliseconds()}
+	return PushHeartbeat{time.Duration(d.ReadUvarint()), readMilliseconds(), readMilliseconds(), readMilliseconds(), readMilliseconds()}
 }
 
 // PushAddress names one period for which a shard belongs to a subscription.
@@ -124,8 +135,9 @@ type Push struct {
 	FromGeneration uint64
 	To             Root
 	ChangeCount    uint32
-	// Changes is packed by AppendChange, in key order.
-	Changes []byte
+	// Changes is packed by AppendChange, in key order. If IsCompressed, it is then passed through CompressChanges.
+	Changes      []byte
+	IsCompressed bool
 	// Fingerprints has two bytes of the hash of each change's old value, and two of its new value. They tell a receiver
 	// that merges consecutive pushes that a key has not changed back.
 	Fingerprints []byte
@@ -138,7 +150,11 @@ func AppendPushHeader(buffer []byte, push *Push, changeBytes int) []byte {
 	if push.Kind.IsEnd() {
 		return buffer
 	}
-	return AppendUvarints(appendPackedRoot(append(buffer, push.Depth), &push.To), push.FromGeneration, uint64(push.ChangeCount), uint64(changeBytes))
+	depth := push.Depth
+	if push.IsCompressed {
+		depth |= compressedPushFlag
+	}
+	return AppendUvarints(appendPackedRoot(append(buffer, depth), &push.To), push.FromGeneration, uint64(push.ChangeCount), uint64(changeBytes))
 }
 
 // ReadPush overwrites push, whose bytes then alias the decoder's data.
@@ -147,7 +163,8 @@ func (d *Decoder) ReadPush(push *Push) {
 	if push.Kind.IsEnd() {
 		return
 	}
-	push.Depth = min(d.ReadUint8(), MaxDepth)
+	depth := d.ReadUint8()
+	push.Depth, push.IsCompressed = min(depth&^compressedPushFlag, MaxDepth), depth&compressedPushFlag != 0
 	d.readPackedRoot(&push.To)
 	push.FromGeneration, push.ChangeCount, push.Changes = d.ReadUvarint(), uint32(d.ReadUvarint()), d.ReadBytes()
 	push.Fingerprints = d.ReadFixed(uint64(push.ChangeCount) * FingerprintBytes)

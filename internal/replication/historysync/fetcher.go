@@ -137,6 +137,9 @@ func (f *Fetcher) FindFirstRoot(ctx context.Context) (wire.Root, error) {
 	errs := []error{ErrUnreadable}
 	var completeRoots, partialRoots []history.RootRecord
 	for _, source := range f.listSources() {
+		if isRemote(source) && len(completeRoots) > 0 {
+			continue
+		}
 		answer, err := f.querySource(ctx, source, &peerpb.HistoryQuery{Kind: peerpb.HistoryQuery_KIND_FIRST_ROOT})
 		var roots []history.RootRecord
 		if err == nil {

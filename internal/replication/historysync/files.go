@@ -107,10 +107,14 @@ func (f *Fetcher) CopyStateFiles(ctx context.Context, environment *history.Envir
 	return offer.PartialSince, environment.CompleteStateFiles(directory)
 }
 
-// listBestOffers returns the offers that have the most bytes in common with the present files, at least one.
+// listBestOffers returns the offers that have the most bytes in common with the present files, at least one. It asks another
+// site only if this one has no offer.
 func (f *Fetcher) listBestOffers(ctx context.Context, query *peerpb.HistoryQuery, isPresent map[history.FileInfo]bool) (best []fileOffer, _ error) {
 	var bestBytes int64
 	for _, source := range f.listSources() {
+		if isRemote(source) && len(best) > 0 && !isRemote(best[0].source) {
+			continue
+		}
 		answer, err := f.querySource(ctx, source, query)
 		var commonBytes int64
 		for _, file := range answer.GetFiles() {

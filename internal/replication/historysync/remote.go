@@ -26,12 +26,42 @@ func isCompressed(query *peerpb.HistoryQuery) bool {
 	return query.Kind != peerpb.HistoryQuery_KIND_FILE_CONTENTS
 }
 
-// Serve implements the History service. The store stays frozen until the stream ends.
-func Serve(stream peerpb.History_ReadServer, openSource func(firstQuery *peerpb.HistoryQuery) (*LocalSource, error)) error {
+// remoteCost is added to the seconds per byte of a peer in another site, so that it is asked last.
+const remoteCost = 1
+
+func isRemote(source Source) bool {
+	peer, isPeer := source.(*remoteSource)
+	return isPeer && peer.isRemote
+}
+
+var errDiskLow = errors.New("the disk is low, so this node keeps no files for a reader in another site")
+
+// Serve implements the History service. The store stays frozen until the stream ends, and deletes no file meanwhile. A reader in
+// another site may be very slow, so its stream ends once isDiskLow.
+func Serve(stream peerpb.History_ReadServer, openSource func(firstQuery *peerpb.HistoryQuery) (*LocalSource, error), isDiskLow func() bool) error {
 	query, err := stream.Recv()
 	if err != nil {
 		return err
 	}
+	if !query.IsRemote {
+		return answerQueries(stream, query, openSource)
+	}
+	// Only the return of the handler interrupts a Send or Recv.
+	result := make(chan error, 1)
+	go func() { result <- answerQueries(stream, query, openSource) }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(diskPollInterval):
+			if isDiskLow() {
+				return errDiskLow
+			}
+		}
+	}
+}
+
+func answerQueries(stream peerpb.History_ReadServer, query *peerpb.HistoryQuery, openSource func(*peerpb.HistoryQuery) (*LocalSource, error)) error {
 	source, err := openSource(query)
 	if err != nil {
 		return err
@@ -68,6 +98,8 @@ type Peers struct {
 	Pool      *rpc.Pool
 	// ResolveAddress returns a node's gRPC address.
 	ResolveAddress func(nodeID uint32) (address string, found bool)
+	// IsRemote reports whether a node is in another site. It may be nil.
+	IsRemote func(nodeID uint32) bool
 	// ObserveBytes receives the size of each answer.
 	ObserveBytes func(byteCount int)
 	// IsDiskExhausted reports whether this node's writes wait for free space, or for a disk that hangs.
@@ -86,13 +118,14 @@ type peerNode struct {
 // NewSource returns the Source of a node's replica. It connects at its first query, and again after a failure.
 func (p *Peers) NewSource(nodeID, shard uint32) Source {
 	node, _ := p.nodes.LoadOrStore(nodeID, &peerNode{copyPermits: make(chan struct{}, maxCopiesPerPeer)})
-	return &remoteSource{peers: p, node: node.(*peerNode), nodeID: nodeID, shard: shard}
+	return &remoteSource{peers: p, node: node.(*peerNode), nodeID: nodeID, shard: shard, isRemote: p.IsRemote != nil && p.IsRemote(nodeID)}
 }
 
 type remoteSource struct {
 	peers         *Peers
 	node          *peerNode
 	nodeID, shard uint32
+	isRemote      bool
 
 	// These are set while cancelStream is.
 	cancelStream context.CancelFunc
@@ -103,7 +136,13 @@ type remoteSource struct {
 
 func (s *remoteSource) GetCopyPermits() chan struct{} { return s.node.copyPermits }
 
-func (s *remoteSource) EstimateCost() float64 { return s.node.meter.recordChange(time.Now(), 0, 0, 0) }
+func (s *remoteSource) EstimateCost() float64 {
+	cost := s.node.meter.recordChange(time.Now(), 0, 0, 0)
+	if s.isRemote {
+		cost += remoteCost
+	}
+	return cost
+}
 
 func (s *remoteSource) Close() {
 	if s.cancelStream != nil {
@@ -130,7 +169,7 @@ func (s *remoteSource) connect(query *peerpb.HistoryQuery) (streamContext contex
 		return nil, errors.New("its address is unknown")
 	}
 	s.connection, err = s.peers.Pool.Get(s.address)
-	streamContext, s.cancelStream = context.WithCancel(rpc.WithClusterID(context.Background(), s.peers.ClusterID))
+	streamContext, s.cancelStream = context.WithCancel(rpc.WithClusterID(rpc.WithNodeID(context.Background(), s.nodeID), s.peers.ClusterID))
 	// The verification of a peer writes nothing, and is what frees retired files.
 	if query.FormerMemberId == 0 {
 		go s.peers.cancelOnFullDisk(streamContext, s.cancelStream)
@@ -168,7 +207,7 @@ func (s *remoteSource) exchangeMessages(ctx context.Context, query *peerpb.Histo
 			return err
 		}
 	}
-	query.Shard = s.shard
+	query.Shard, query.IsRemote = s.shard, s.isRemote
 	_ = s.stream.Send(query) // Recv returns the cause of a failure.
 	for {
 		s.node.meter.recordChange(time.Now(), 0, +1, 0)

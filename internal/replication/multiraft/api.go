@@ -158,7 +158,9 @@ type Stats struct {
 	GroupCount, LeaderCount, StalledCount int
 	BatchWindow                           time.Duration
 
-	ProposalCount, ElectionCount     uint64
+	ProposalCount, ElectionCount uint64
+	// SlowProposalCount is the part of ProposalCount that did not take the fast path.
+	SlowProposalCount                uint64
 	SnapshotsSent, SnapshotsReceived uint64
 	// TruncatedEntryCount leaves out the metadata group.
 	TruncatedEntryCount                       uint64

@@ -140,6 +140,8 @@ type applyTask struct {
 	// run and finish are the methods apply and returnResult.
 	run, finish func()
 
+	worker         *worker
+	group          GroupID
 	replica        *replica
 	handle         *machineHandle
 	nodeGeneration uint64
@@ -155,9 +157,9 @@ func (r *replica) queueEntries(entries []Entry, sizeBytes int) {
 	w := r.worker
 	task := w.spareApplyTasks.take()
 	if task.run == nil {
-		task.run, task.finish = task.apply, task.returnResult
+		task.run, task.finish, task.worker = task.apply, task.returnResult, w
 	}
-	task.replica, task.handle, task.nodeGeneration, task.sizeBytes = r, r.machine, r.nodeGeneration, sizeBytes
+	task.group, task.replica, task.handle, task.nodeGeneration, task.sizeBytes = r.slot.id, r, r.machine, r.nodeGeneration, sizeBytes
 	task.entries = append(task.entries, entries...)
 	for i := range task.entries {
 		if entry := &task.entries[i]; entry.Data != nil {
@@ -174,12 +176,12 @@ func (r *replica) queueEntries(entries []Entry, sizeBytes int) {
 
 // apply runs on the machine queue.
 func (t *applyTask) apply() {
-	w := t.replica.worker
+	w := t.worker
 	if !t.handle.isFailed {
 		t.replica.callApply(t.handle, t.entries)
 	}
 	t.appliedAt = w.endOperation(t.operation)
-	w.postEvent(t.finish, t.isUrgent)
+	w.postEvent(event{run: t.finish, group: t.group}, t.isUrgent)
 }
 
 func (t *applyTask) returnResult() {

@@ -39,6 +39,9 @@ func (r *replica) deferAcknowledgement(m *pb.Message) bool {
 		len(w.backlogAcknowledgements) >= maxInboxMessages {
 		return false
 	}
+	if p := r.findPeer(ReplicaID(m.GetFrom())); p != nil && p.defersAcknowledgements && r.fastPath.isActive {
+		return false
+	}
 	w.backlogAcknowledgements = append(w.backlogAcknowledgements, backlogAcknowledgement{r, r.leadership, m})
 	return true
 }

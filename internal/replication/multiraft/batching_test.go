@@ -153,3 +153,16 @@ func TestFollowersLearnTheCommitOfAnAwaitedEntryAtOnce(t *testing.T) {
 		s.runUntil(10*time.Millisecond, "the follower knows the commit", func() bool { return follower.commitIndex >= index })
 	}
 }
+
+func TestWindowEndsOnceItsEntriesAreLarge(t *testing.T) {
+	s := newBusySimulator(t)
+	getWindowAfterLoad := func(writeBytes int) time.Duration {
+		s.repeatFor(400*time.Millisecond, time.Millisecond, func() {
+			s.getNode(1).machines.getMachine(0).submit(testWrite{make([]byte, writeBytes), func(bool) {}})
+		})
+		s.runFor(400 * time.Millisecond)
+		return s.getStats(1).BatchWindow
+	}
+	require.Equal(t, 20*time.Millisecond, getWindowAfterLoad(64))
+	require.Less(t, getWindowAfterLoad(32<<10), minBatchWindow)
+}

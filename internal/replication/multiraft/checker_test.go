@@ -177,20 +177,21 @@ func (s *simulator) write(group GroupID, count int) time.Duration {
 	return s.now - start
 }
 
-// isHealthy reports whether exactly the desired nodes host each group, as serving, caught-up voters.
+// isHealthy reports whether exactly the desired nodes host each group, as serving, caught-up voters, besides a caught-up standby replica.
 func (s *simulator) isHealthy() bool {
 	for group, nodes := range s.desired {
 		leader, replicas := s.findLeader(group), s.listReplicas(group)
-		if leader == 0 || len(replicas) != len(nodes) {
+		if leader == 0 || len(replicas) != len(nodes)+len(s.listStandbyNodes()) {
 			return false
 		}
 		members := s.findReplica(leader, group).group.GetMembers()
-		if len(members.Voters)+len(members.Learners) != len(nodes) || !slices.Equal(members.CaughtUp, slices.Sorted(slices.Values(nodes))) {
+		if len(members.Voters)+len(members.Learners) != len(replicas) || !slices.Equal(members.CaughtUpLearners, s.listStandbyNodes()) ||
+			!slices.Equal(members.CaughtUp, slices.Sorted(slices.Values(nodes))) {
 			return false
 		}
 		configuration := s.findReplica(leader, group).configuration
 		for _, r := range replicas {
-			if status := r.group.GetStatus(); !status.Serving || status.Leader != leader || !configuration.IsVoter(r.id) {
+			if status := r.group.GetStatus(); status.Leader != leader || r.id.GetNodeID() != s.standbyID && (!status.Serving || !configuration.IsVoter(r.id)) {
 				return false
 			}
 		}
@@ -215,7 +216,7 @@ func (s *simulator) verifyConvergence() {
 			for group, nodes := range s.desired {
 				digests, machine := s.getHistory(group).digests, node.machines.getMachine(group)
 				_, hasImage := node.machines.images[group]
-				if !slices.Contains(nodes, node.id) {
+				if !slices.Contains(nodes, node.id) && node.id != s.standbyID {
 					if node.process != nil && (machine != nil || hasImage) {
 						return false
 					}

@@ -34,6 +34,42 @@ type configuration struct {
 type placement struct {
 	version uint64
 	nodes   []NodeID
+	// standbyNodes should have a replica without a vote.
+	standbyNodes []NodeID
+}
+
+// standbyNodeFlag marks a standby node in the encoded list of a placement's nodes.
+const standbyNodeFlag = MaxNodeID + 1
+
+func (p placement) listHosts() []NodeID {
+	if len(p.standbyNodes) == 0 {
+		return p.nodes
+	}
+	return slices.Concat(p.nodes, p.standbyNodes)
+}
+
+func (p placement) isStandby(id ReplicaID) bool {
+	return slices.Contains(p.standbyNodes, id.GetNodeID())
+}
+
+func appendPlacement(buffer []byte, p placement) []byte {
+	nodes := slices.Clip(p.nodes)
+	for _, node := range p.standbyNodes {
+		nodes = append(nodes, node|standbyNodeFlag)
+	}
+	return appendIDs(wire.AppendUvarints(buffer, p.version), nodes)
+}
+
+func readPlacement(decoder *wire.Decoder) placement {
+	p := placement{version: decoder.ReadUvarint()}
+	for _, node := range readIDs[NodeID](decoder) {
+		if node&standbyNodeFlag == 0 {
+			p.nodes = append(p.nodes, node)
+		} else {
+			p.standbyNodes = append(p.standbyNodes, node&MaxNodeID)
+		}
+	}
+	return p
 }
 
 // newChange returns the proposal that changes c to next, which must be one Raft change away.
@@ -98,7 +134,7 @@ func readEntryID(decoder *wire.Decoder) entryID {
 func appendConfiguration(buffer []byte, c *configuration) []byte {
 	buffer = wire.AppendUvarints(buffer, c.entry.term, c.entry.index, 0)
 	buffer = appendIDs(appendIDs(appendIDs(buffer, c.Members), c.Voters), c.OutgoingVoters)
-	return appendIDs(wire.AppendUvarints(buffer, c.desired.version), c.desired.nodes)
+	return appendPlacement(buffer, c.desired)
 }
 
 func readConfiguration(decoder *wire.Decoder) *configuration {
@@ -108,7 +144,7 @@ func readConfiguration(decoder *wire.Decoder) *configuration {
 	} else {
 		c.Members, c.Voters, c.OutgoingVoters = readIDs[ReplicaID](decoder), readIDs[ReplicaID](decoder), readIDs[ReplicaID](decoder)
 	}
-	c.desired = placement{decoder.ReadUvarint(), readIDs[NodeID](decoder)}
+	c.desired = readPlacement(decoder)
 	return c
 }
 

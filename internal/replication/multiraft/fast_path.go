@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -13,6 +15,9 @@ import (
 // configuration and no gap. It sends Raft's own messages, so each replica chooses its path alone. The RawNode meanwhile stands
 // still. Any other event reaches it through getNode, which first replays what it has missed as one append and one acknowledgement
 // per peer. Raft then derives the commit index again, and an assertion compares the two.
+//
+// A follower that is too far behind for the fast path ends it, except for a learner in another site, whose link may be slow for hours.
+// That one is deferred: Raft sends it what it has missed in each replay, and its response to a heartbeat causes the next replay.
 
 const (
 	// maxFastPathEntries bounds the duration of a replay into the RawNode.
@@ -27,6 +32,8 @@ type fastPath struct {
 	isActive bool
 	// nodeLastEntry is the last entry that the RawNode knows. All later ones are normal entries of the current term.
 	nodeLastEntry entryID
+	// entries has those later entries if a peer is deferred.
+	entries []*pb.Entry
 }
 
 // commitNotice carries the leader's commit index. Unlike an empty append, it has no reply.
@@ -64,9 +71,12 @@ func (r *replica) selectStreamingPeers() bool {
 			p.setProgress(&progress)
 			// The heartbeats go on, and a response to one resumes the probing.
 			p.isStreaming, p.hasResponded = !progress.IsPaused() && (p.isReplicating || r.isPeerLive(p)), false
-			if p.isStreaming && (!p.isReplicating || progress.Next != r.lastEntry.index+1 || !r.hasInflightCapacity(p)) {
-				isSteady = false
+			isSent := p.isReplicating && progress.Next == r.lastEntry.index+1
+			if p.isStreaming && (!isSent || !r.hasInflightCapacity(p)) {
+				p.isStreaming, isSteady = false, isSteady && r.isRemoteLearner(p)
 			}
+			p.isDeferred = !p.isStreaming && p.isReplicating && r.isRemoteLearner(p) && r.isPeerLive(p)
+			p.defersAcknowledgements = p.isDeferred && isSent
 		}
 	})
 	return isSteady && r.hasQuorum(true, func(p *peer) bool { return p.isStreaming }) && r.node.BasicStatus().LeadTransferee == raft.None
@@ -92,7 +102,9 @@ func (r *replica) leaveFastPath() {
 	for i := range entries {
 		// Raft reads a durable entry from the log, so it needs no data for that.
 		index, data := start.index+1+uint64(i), []byte(nil)
-		if index > r.durableIndex {
+		if len(r.fastPath.entries) > 0 {
+			data = r.fastPath.entries[i].Data
+		} else if index > r.durableIndex {
 			data = r.unreleased[index-r.unreleased[0].Index].Data
 		}
 		entries[i] = newEntry(r.term, index, pb.EntryNormal, data)
@@ -127,7 +139,7 @@ func (r *replica) leaveFastPath() {
 	r.discardReady()
 }
 
-// discardReady ends a replay. Raft tolerates the loss of any message, except that it waits for the result of a snapshot.
+// discardReady ends a replay, and sends only the entries for deferred peers. Raft tolerates the loss of any message, except that it waits for the result of a snapshot.
 func (r *replica) discardReady() {
 	ready := r.node.Ready()
 	hasUnsyncedEntries := len(ready.Entries) > 0
@@ -138,6 +150,9 @@ func (r *replica) discardReady() {
 			r.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 		} else if m.GetType() == pb.MsgStorageAppend && hasUnsyncedEntries {
 			r.respondWhenDurable(m.Responses)
+		} else if p := r.findPeer(ReplicaID(m.GetTo())); m.GetType() == pb.MsgApp && len(m.Entries) > 0 && p != nil && p.isDeferred {
+			m.Commit = new(r.commitIndex)
+			r.sendAppend(m)
 		}
 	}
 }
@@ -178,6 +193,9 @@ func (r *replica) proposeOnFastPath(data []byte) bool {
 			m.appendEntry(entry)
 			r.sendAppend(&m.message)
 		}
+	}
+	if slices.ContainsFunc(l.peers, func(p *peer) bool { return p.isDeferred }) {
+		r.fastPath.entries = append(r.fastPath.entries, entry)
 	}
 	return true
 }
@@ -225,7 +243,8 @@ func (r *replica) handleOnFastPath(from ReplicaID, m *pb.Message) bool {
 			return false
 		}
 		p.respondedTick = r.worker.tickCount
-		if !r.fastPath.isActive || !p.isStreaming || m.GetReject() || len(m.Context) > 0 || m.GetIndex() > r.lastEntry.index {
+		isExpected := p.isStreaming || p.defersAcknowledgements && m.GetType() == pb.MsgAppResp
+		if !r.fastPath.isActive || !isExpected || m.GetReject() || len(m.Context) > 0 || m.GetIndex() > r.lastEntry.index {
 			return false
 		}
 		p.hasResponded = true

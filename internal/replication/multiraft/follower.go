@@ -118,6 +118,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 		return
 	}
 	r.matchedIndex, r.pinnedIndex = m.matchedIndex, m.pinnedIndex
+	r.advanceStandbyIndex(m.standbyIndex)
 	r.lag.addTarget(timedIndex{m.commitIndex, w.now})
 	// The range check excludes a time from this node's previous process.
 	if int64(m.confirmedAt) >= w.host.startTime.UnixNano() && m.confirmedAt <= w.now {
@@ -128,6 +129,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	r.send(from, &heartbeatReply{
 		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
 		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), wallTime: w.host.getWallTime(),
+		writeRate: r.getOwnWriteRate(),
 	})
 }
 

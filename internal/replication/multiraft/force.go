@@ -43,6 +43,8 @@ type Inspection struct {
 	IsDamaged, LacksHistory, IsLeader bool
 	// IsUnproven is true while the replica waits for all its peers, or for ConfirmDisk.
 	IsUnproven bool
+	// StandbyIndex is the highest that a leader has reported as stored in two sites.
+	StandbyIndex uint64
 	// ConfirmedAt is that of Status.
 	ConfirmedAt time.Time
 }
@@ -81,7 +83,7 @@ func (w *worker) inspectSlots() (inspections []Inspection) {
 		inspection := Inspection{
 			Group: id, Term: r.term, Replica: r.id, LastTerm: r.lastEntry.term, LastIndex: r.lastEntry.index, CommitIndex: r.commitIndex, AppliedIndex: status.AppliedIndex,
 			Configuration: r.configuration.export(), IsDamaged: r.damage != nil, IsUnproven: r.recovery.GetState() == recovery.Polling,
-			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt,
+			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt, StandbyIndex: r.group.standby.index.Load(),
 		}
 		for _, pending := range r.pendingConfigurations {
 			inspection.PendingConfigurations = append(inspection.PendingConfigurations, pending.export())

@@ -24,6 +24,7 @@ type Group struct {
 	recoveryWait     atomic.Pointer[recoveryWait]
 	caughtUpReplicas atomic.Pointer[[]ReplicaID]
 	quorumClock      atomic.Pointer[clockBounds]
+	quorumWriteRate  atomic.Int64
 	confirmedAt      atomic.Int64
 	appliedIndex     atomic.Uint64
 	// oldestProposalAge is a time.Duration.
@@ -32,6 +33,8 @@ type Group struct {
 	isWoken        atomic.Bool
 	isDamaged      atomic.Bool
 	historyProblem atomic.Pointer[string]
+
+	standby standbyProgress
 
 	// hasWaitingReads follows waitingReads.
 	hasWaitingReads atomic.Bool
@@ -89,8 +92,9 @@ func (g *Group) takeReads(isFinal bool) []func(error) {
 }
 
 const (
-	newReplicaReason    = "new replica: waiting to catch up and be promoted by the leader"
-	formerReplicaReason = "former replica: waiting for its successor to have all history"
+	newReplicaReason     = "new replica: waiting to catch up and be promoted by the leader"
+	formerReplicaReason  = "former replica: waiting for its successor to have all history"
+	standbyReplicaReason = "standby replica: it serves after a switchover or a recovery"
 )
 
 // GetStatus describes the replica. It takes no lock.
@@ -148,7 +152,7 @@ func (r *replica) publishStatus() {
 	r.group.status.Store(&Status{
 		IsLeader: r.leadership != nil && r.isServing, Leader: r.leader.GetNodeID(), Term: r.term,
 		Serving: r.isServing, StalledReason: reason, IsRepairable: r.machineState == machineDamaged && !r.isDiverged && !r.isClosed,
-		IsDamaged: r.damage != nil, IsDiverged: r.isDiverged, IsLearner: reason == newReplicaReason || reason == formerReplicaReason,
+		IsDamaged: r.damage != nil, IsDiverged: r.isDiverged, IsLearner: slices.Contains([]string{newReplicaReason, formerReplicaReason, standbyReplicaReason}, reason),
 	})
 }
 
@@ -167,6 +171,8 @@ func (r *replica) getStalledReason() string {
 		return "receiving a snapshot"
 	case r.machineState != machineOpen:
 		return "opening the state machine"
+	case !r.configuration.IsVoter(r.id) && r.configuration.desired.isStandby(r.id):
+		return standbyReplicaReason
 	case !r.configuration.IsVoter(r.id) && !slices.Contains(r.configuration.desired.nodes, r.id.GetNodeID()):
 		return formerReplicaReason
 	case !r.configuration.IsVoter(r.id):

@@ -23,36 +23,27 @@ func (r *replica) sendHealthProbe(to ReplicaID) {
 	}
 }
 
-// healthReply is a healthProbe that a worker must send back. It is never encoded.
-type healthReply struct{ healthProbe }
-
 // maxHealthReplyDelay is the age of a round from which a reply does not wait for its worker.
 const maxHealthReplyDelay = 2 * time.Millisecond
 
-// takeHealthProbes handles the probes among the messages from a node, and returns the messages for the workers. It runs on
-// the transport's goroutine, so that a node whose workers are blocked still has its peers' figures. A reply measures the network,
-// so it shares the packet of the heartbeats' replies only if their worker is about to send that.
-func (h *Host) takeHealthProbes(from NodeID, messages []message) []message {
-	remaining := messages[:0]
-	for _, m := range messages {
-		if probe, isProbe := m.body.(healthProbe); isProbe {
-			reply := h.config.Health.HandleProbe(from, h.scheduler.getTime(), probe)
-			if reply == nil {
-				continue
-			}
-			if !h.getWorker(m.group).isResponsive() {
-				h.config.Transport.Send(from, transport.Control, appendMessage(nil, newHealthReply(m, reply)))
-				continue
-			}
-			m.body = healthReply{reply}
-		}
-		remaining = append(remaining, m)
+// handleHealthProbe runs on the transport's goroutine, so that a node whose workers are blocked still has its peers' figures. A reply
+// measures the network, so it shares the packet of the heartbeats' replies only if their worker is about to send that. The
+// worker must then call sendReply, which is otherwise nil.
+func (h *Host) handleHealthProbe(from NodeID, data []byte) (sendReply func()) {
+	m, isValid := h.decodePeerMessage(from, data, new(messageStorage))
+	if !isValid {
+		return nil
 	}
-	return remaining
-}
-
-func newHealthReply(probe message, payload healthProbe) message {
-	return message{group: probe.group, from: probe.to, to: probe.from, body: payload}
+	payload := h.config.Health.HandleProbe(from, h.scheduler.getTime(), m.body.(healthProbe))
+	if payload == nil {
+		return nil
+	}
+	w, reply := h.getWorker(m.group), message{group: m.group, from: m.to, to: m.from, body: healthProbe(payload)}
+	if w.isResponsive() {
+		return func() { w.send(transport.Control, reply) }
+	}
+	h.config.Transport.Send(from, transport.Control, appendMessage(nil, reply))
+	return nil
 }
 
 // isResponsive is safe for concurrent use.

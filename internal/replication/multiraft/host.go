@@ -59,6 +59,8 @@ type Config struct {
 	TrustSoleVoter bool
 	// GetLocation may be nil if no two nodes fail together, and must not block.
 	GetLocation func(NodeID) membership.Location
+	// IsRemote reports whether a node is in another site than this one. It may be nil, and must not block.
+	IsRemote func(NodeID) bool
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.
@@ -89,9 +91,9 @@ type Host struct {
 	failOnce    sync.Once
 	openWorkers sync.WaitGroup
 
-	sendingSnapshots, receivingSnapshots atomic.Int32
-	counters                             struct {
-		proposals, elections, snapshotsSent, snapshotsReceived, damaged, diverged, truncatedEntries atomic.Uint64
+	sendingSnapshots, sendingRemoteSnapshots, receivingSnapshots atomic.Int32
+	counters                                                     struct {
+		proposals, slowProposals, elections, snapshotsSent, snapshotsReceived, damaged, diverged, truncatedEntries atomic.Uint64
 	}
 }
 
@@ -180,14 +182,16 @@ func validateNodes(nodes []NodeID) error {
 // SetDesiredNodes sets the nodes that should host a group; nodes[0] is the
 // preferred leader. It has an effect wherever the group's leader is, so call it on
 // every node. version orders a group's lists: a leader ignores one that is older than
-// the list behind the group's last change. An invalid list is logged and ignored.
-func (h *Host) SetDesiredNodes(group GroupID, version uint64, nodes []NodeID) {
-	if err := validateNodes(nodes); err != nil {
+// the list behind the group's last change. standbyNodes get a replica without a vote.
+// An invalid list is logged and ignored.
+func (h *Host) SetDesiredNodes(group GroupID, version uint64, nodes []NodeID, standbyNodes ...NodeID) {
+	desired := placement{version, slices.Clone(nodes), slices.Clone(standbyNodes)}
+	if err := cmp.Or(validateNodes(nodes), validateNodes(desired.listHosts())); err != nil {
 		h.config.Logger.Error("ignoring desired nodes", "group", group, "error", err)
 		return
 	}
-	w, nodes := h.getWorker(group), slices.Clone(nodes)
-	w.post(func() { w.placements[group] = placement{version, nodes} })
+	w := h.getWorker(group)
+	w.post(func() { w.placements[group] = desired })
 }
 
 // GetGroup returns the local replica of a group, or nil. It takes no lock.
@@ -225,7 +229,7 @@ func (h *Host) Close() error {
 // Stats returns the current gauges and counters.
 func (h *Host) Stats() Stats {
 	stats := Stats{
-		ProposalCount: h.counters.proposals.Load(), ElectionCount: h.counters.elections.Load(),
+		ProposalCount: h.counters.proposals.Load(), SlowProposalCount: h.counters.slowProposals.Load(), ElectionCount: h.counters.elections.Load(),
 		TruncatedEntryCount: h.counters.truncatedEntries.Load(),
 		SnapshotsSent:       h.counters.snapshotsSent.Load(), SnapshotsReceived: h.counters.snapshotsReceived.Load(),
 		DamagedReplicaCount: h.counters.damaged.Load(), DivergedReplicaCount: h.counters.diverged.Load(),

@@ -74,8 +74,12 @@ type peer struct {
 	id            ReplicaID
 	matchIndex    uint64
 	isReplicating bool
+	// isRemote is true if the peer is in another site, as of the last heartbeat.
+	isRemote bool
 	// On the fast path, a peer that isStreaming gets every entry, and Raft does not yet know that it hasResponded.
 	isStreaming, hasResponded bool
+	// A peer that isDeferred gets its entries from the replays instead. With defersAcknowledgements, Raft has sent it all that it knows.
+	isDeferred, defersAcknowledgements bool
 	// respondedTick is that of the latest response to an append or a heartbeat of Raft.
 	respondedTick int64
 	// checkedReadID is that of the latest leadershipCheck that the peer has answered.
@@ -146,6 +150,7 @@ func (r *replica) endLeadership() {
 	r.group.caughtUpReplicas.Store(nil)
 	r.group.oldestProposalAge.Store(0)
 	r.group.quorumClock.Store(nil)
+	r.group.quorumWriteRate.Store(0)
 }
 
 // activateLeaderIfApplied queues SetLeader(true) behind the term's first entry.
@@ -194,7 +199,7 @@ func (r *replica) updatePeers() {
 	})
 	for _, id := range r.configuration.Members {
 		if id != r.id && r.findPeer(id) == nil {
-			l.peers = append(l.peers, &peer{id: id, replyTick: r.worker.tickCount})
+			l.peers = append(l.peers, &peer{id: id, replyTick: r.worker.tickCount, isRemote: r.isRemote(id)})
 		}
 	}
 	r.publishCaughtUpNodes()
@@ -260,7 +265,7 @@ func (r *replica) canDelayCommitIndex(p *peer, commitIndex uint64) bool {
 // while an entry is in flight, it would take four messages.
 func (r *replica) sendRaftHeartbeat(m *pb.Message) {
 	if p := r.findPeer(ReplicaID(m.GetTo())); p != nil {
-		if r.leadership.isTicking && p.isAppending && len(m.GetContext()) == 0 {
+		if r.leadership.isTicking && p.isAppending && !p.isDeferred && len(m.GetContext()) == 0 {
 			return
 		}
 		p.hasUnsentCommit = false
@@ -332,6 +337,7 @@ func (r *replica) tickLeader() {
 		return
 	}
 	r.updateCaughtUpPeers()
+	r.updateStandbyIndex()
 	r.publishProposalAge()
 	r.updateRetention()
 	r.auditDigests()
@@ -361,15 +367,19 @@ func (r *replica) sendHeartbeats() {
 	l := r.leadership
 	r.confirmLeadership()
 	r.publishQuorumTime()
+	r.publishQuorumWriteRate()
 	for _, p := range l.peers {
 		if r.configuration.IsLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)
 		}
 		r.send(p.id, &heartbeat{
 			term: l.term, sentAt: r.worker.now, commitIndex: max(r.commitIndex, l.firstIndex), confirmedAt: p.confirmedAt,
-			matchedIndex: r.matchedIndex, pinnedIndex: r.pinnedIndex, auditIndex: l.audit.own.index, majorityDigest: p.majorityDigest,
+			matchedIndex: r.matchedIndex, pinnedIndex: r.pinnedIndex, standbyIndex: r.group.standby.index.Load(),
+			auditIndex: l.audit.own.index, majorityDigest: p.majorityDigest,
 		})
-		r.sendHealthProbe(p.id)
+		if !p.isRemote { // The distance to another site says nothing about either node.
+			r.sendHealthProbe(p.id)
+		}
 	}
 }
 

@@ -27,6 +27,8 @@ type machineHandle struct {
 	StateMachine
 	// deferring is StateMachine, or nil if that is no DeferringMachine.
 	deferring DeferringMachine
+	// rateLimiting is StateMachine, or nil if that is no RateLimitingMachine.
+	rateLimiting RateLimitingMachine
 	// These belong to the queue. isFailed is set once an entry could not be read or applied.
 	isFailed, isLeader  bool
 	isMaintenanceQueued atomic.Bool
@@ -89,6 +91,7 @@ func (r *replica) openMachine(onFinished func()) {
 		if err == nil {
 			handle.StateMachine = machine
 			handle.deferring, _ = machine.(DeferringMachine)
+			handle.rateLimiting, _ = machine.(RateLimitingMachine)
 		}
 		r.worker.post(func() {
 			if r.machine == handle {

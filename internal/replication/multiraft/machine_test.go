@@ -37,6 +37,9 @@ type testFactory struct {
 	afterRestore func()
 	// isDeferring lets followers hold back two entries in three.
 	isDeferring bool
+	// backgroundRateLimit, unless 0, is that of every machine.
+	backgroundRateLimit  float64
+	isRateLimitMandatory bool
 
 	mutex    sync.Mutex
 	images   map[GroupID]machineImage

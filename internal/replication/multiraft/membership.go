@@ -23,14 +23,14 @@ func (r *replica) canChangeConfiguration() bool {
 }
 
 // advanceMembership takes at most one step toward desired, and reports whether it did.
-func (r *replica) advanceMembership(desired []NodeID) bool {
+func (r *replica) advanceMembership(desired placement) bool {
 	state, tick := &r.leadership.membership, r.worker.tickCount
 	if r.executeStep(state.machine.ComputeStep(r.getMembershipView(desired))) {
 		return true
 	}
 	// One node is asked at a time, because the addition of one fresh replica invalidates the others.
 	if tick >= state.nextCreateTick {
-		if node := state.machine.SelectMissingNode(&r.configuration.Configuration, desired); node != 0 {
+		if node := state.machine.SelectMissingNode(&r.configuration.Configuration, desired.listHosts()); node != 0 {
 			r.send(ReplicaID(node), &createRequest{r.configuration})
 			state.nextCreateTick = tick + createRetryTicks
 		}
@@ -43,7 +43,7 @@ func (r *replica) handleCreateReply(from ReplicaID, reply *createReply) {
 	if !r.canChangeConfiguration() || reply.configurationIndex != r.configuration.entry.index {
 		return
 	}
-	if state := &r.leadership.membership; r.executeStep(state.machine.AddLearner(r.getMembershipView(r.getDesiredNodes()), from)) {
+	if state := &r.leadership.membership; r.executeStep(state.machine.AddLearner(r.getMembershipView(r.getPlacement()), from)) {
 		state.nextCreateTick = 0
 	}
 }
@@ -65,10 +65,10 @@ func (r *replica) executeStep(step membership.Step) bool {
 	return false
 }
 
-func (r *replica) getMembershipView(desired []NodeID) *membership.View {
+func (r *replica) getMembershipView(desired placement) *membership.View {
 	view := &membership.View{
-		Configuration: &r.configuration.Configuration, Leader: r.id, Desired: desired, Statuses: make([]membership.Status, len(r.configuration.Members)),
-		GetLocation: r.worker.host.config.GetLocation,
+		Configuration: &r.configuration.Configuration, Leader: r.id, Desired: desired.nodes, Standby: desired.standbyNodes,
+		Statuses: make([]membership.Status, len(r.configuration.Members)), GetLocation: r.worker.host.config.GetLocation,
 	}
 	for index, id := range view.Members {
 		if id == r.id {
@@ -90,6 +90,7 @@ func (r *replica) getMemberStatus(p *peer) membership.Status {
 		HasAllHistory:     p.hasCompleteHistory(),
 		CanLead:           p.reply.flags&flagAvoidsLeadership == 0 && r.leadership.transfer.CanRetry(tick),
 		IsRecoveryBlocked: r.isRecoveryBlocked(p),
+		IsLastRemoteCopy:  r.isLastRemoteCopy(p),
 	}
 	switch {
 	case p.isAbsent:

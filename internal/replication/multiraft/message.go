@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 
@@ -10,9 +11,12 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
 )
 
-// packetVersion is the first byte of every packet. Messages follow, each as
-// kind, group, from, to, two recovery numbers and a body; integers are unsigned varints.
-const packetVersion = 1
+// packetVersion is the first byte of every packet. Messages follow, each as its size in messageSizeBytes, and then
+// kind, group, from, to, two recovery numbers and a body; those integers are unsigned varints.
+const (
+	packetVersion    = 2
+	messageSizeBytes = 4
+)
 
 type messageKind uint8
 
@@ -74,6 +78,8 @@ type heartbeat struct {
 	matchedIndex uint64
 	// pinnedIndex, unless 0, is the first entry that a snapshot's receiver needs.
 	pinnedIndex uint64
+	// standbyIndex is the highest committed index that is known to be stored in two sites.
+	standbyIndex uint64
 	// auditIndex, unless 0, asks for the digest at that index instead of the latest.
 	auditIndex uint64
 	// majorityDigest is set if the receiver's digest differs from a majority's.
@@ -108,7 +114,8 @@ type heartbeatReply struct {
 	configurationIndex uint64
 	digest             indexedDigest
 	// wallTime is the sender's wall clock, in Unix nanoseconds.
-	wallTime int64
+	wallTime  int64
+	writeRate writeRate
 }
 
 // absent says that the replica named as the sender does not exist on its node.
@@ -231,8 +238,8 @@ func readOptionalBytes(decoder *wire.Decoder) []byte {
 	return nil
 }
 
-func readRaftMessage(decoder *wire.Decoder, from, to ReplicaID) raftMessage {
-	f := new(raftMessageFields).reset(pb.MessageType(decoder.ReadUint8()), from, to, decoder.ReadUvarint())
+func readRaftMessage(decoder *wire.Decoder, from, to ReplicaID, f *raftMessageFields) raftMessage {
+	f.reset(pb.MessageType(decoder.ReadUint8()), from, to, decoder.ReadUvarint())
 	f.logTerm, f.index, f.commit = decoder.ReadUvarint(), decoder.ReadUvarint(), decoder.ReadUvarint()
 	f.reject, f.rejectHint = readBool(decoder), decoder.ReadUvarint()
 	m := &f.message
@@ -281,18 +288,18 @@ func readDigest(decoder *wire.Decoder) indexedDigest {
 
 func (m *heartbeat) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.sentAt), m.commitIndex, uint64(m.confirmedAt),
-		m.matchedIndex, m.pinnedIndex, m.auditIndex)
+		m.matchedIndex, m.pinnedIndex, m.standbyIndex, m.auditIndex)
 	return appendDigest(buffer, m.majorityDigest)
 }
 
 func (m *heartbeatReply) appendTo(buffer []byte) []byte {
 	buffer = wire.AppendUvarints(buffer, m.term, uint64(m.heartbeatSentAt), uint64(m.sentAt), uint64(m.flags), m.configurationIndex)
-	return wire.AppendUvarints(appendDigest(buffer, m.digest), uint64(m.wallTime))
+	return wire.AppendUvarints(appendDigest(buffer, m.digest), uint64(m.wallTime), m.writeRate.bytesPerSecond, encodeBool(m.writeRate.isMandatory))
 }
 
 func readHeartbeatReply(d *wire.Decoder) heartbeatReply {
 	return heartbeatReply{d.ReadUvarint(), timestamp(d.ReadUvarint()), timestamp(d.ReadUvarint()), replicaFlags(d.ReadUvarint()),
-		d.ReadUvarint(), readDigest(d), int64(d.ReadUvarint())}
+		d.ReadUvarint(), readDigest(d), int64(d.ReadUvarint()), writeRate{d.ReadUvarint(), d.ReadUvarint() != 0}}
 }
 
 func (absent) appendTo(buffer []byte) []byte { return buffer }
@@ -350,11 +357,32 @@ func appendMessage(packet []byte, m message) []byte {
 	if len(packet) == 0 {
 		packet = append(packet, packetVersion)
 	}
-	packet = wire.AppendUvarints(packet, uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to), m.recoveryNumber, m.receiverRecoveryNumber)
-	return m.body.appendTo(packet)
+	sizeOffset := len(packet)
+	packet = wire.AppendUvarints(append(packet, make([]byte, messageSizeBytes)...), uint64(m.body.getKind()), uint64(m.group), uint64(m.from), uint64(m.to), m.recoveryNumber, m.receiverRecoveryNumber)
+	packet = m.body.appendTo(packet)
+	binary.LittleEndian.PutUint32(packet[sizeOffset:], uint32(len(packet)-sizeOffset-messageSizeBytes))
+	return packet
 }
 
-func readMessage(d *wire.Decoder) message {
+// messageStorage backs the frequent kinds of message until the next one is decoded.
+type messageStorage struct {
+	// raftFields is allocated if it is nil.
+	raftFields *raftMessageFields
+	heartbeat  heartbeat
+	reply      heartbeatReply
+}
+
+// decodeMessage returns a message whose entry data aliases data.
+func decodeMessage(data []byte, storage *messageStorage) (message, error) {
+	decoder := wire.NewDecoder(data)
+	m := readMessage(&decoder, storage)
+	if decoder.Len() > 0 {
+		decoder.Fail()
+	}
+	return m, decoder.Err()
+}
+
+func readMessage(d *wire.Decoder, storage *messageStorage) message {
 	kind, group := messageKind(d.ReadUint8()), d.ReadUvarint()
 	m := message{group: GroupID(group), from: ReplicaID(d.ReadUvarint()), to: ReplicaID(d.ReadUvarint())}
 	m.recoveryNumber, m.receiverRecoveryNumber = d.ReadUvarint(), d.ReadUvarint()
@@ -363,12 +391,15 @@ func readMessage(d *wire.Decoder) message {
 	}
 	switch kind {
 	case kindRaft:
-		m.body = readRaftMessage(d, m.from, m.to)
+		if storage.raftFields == nil {
+			storage.raftFields = new(raftMessageFields)
+		}
+		m.body = readRaftMessage(d, m.from, m.to, storage.raftFields)
 	case kindHeartbeat:
-		m.body = &heartbeat{d.ReadUvarint(), timestamp(d.ReadUvarint()), d.ReadUvarint(), timestamp(d.ReadUvarint()),
-			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
+		m.body, storage.heartbeat = &storage.heartbeat, heartbeat{d.ReadUvarint(), timestamp(d.ReadUvarint()), d.ReadUvarint(), timestamp(d.ReadUvarint()),
+			d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), readDigest(d)}
 	case kindHeartbeatReply:
-		m.body = new(readHeartbeatReply(d))
+		m.body, storage.reply = &storage.reply, readHeartbeatReply(d)
 	case kindCommitNotice:
 		m.body = commitNotice{d.ReadUvarint(), d.ReadUvarint()}
 	case kindLeadershipCheck:
@@ -403,18 +434,21 @@ func readMessage(d *wire.Decoder) message {
 	return m
 }
 
-// decodePacket returns a packet's messages, whose entry data aliases packet.
-func decodePacket(packet []byte) ([]message, error) {
+// splitPacket passes each message of packet to visit, until it finds the packet malformed.
+func splitPacket(packet []byte, visit func(kind messageKind, group GroupID, data []byte)) error {
 	decoder := wire.NewDecoder(packet)
 	if version := decoder.ReadUint8(); version != packetVersion {
-		return nil, fmt.Errorf("expected packet version %d, actual %d", packetVersion, version)
+		return fmt.Errorf("expected packet version %d, actual %d", packetVersion, version)
 	}
-	var messages []message
-	for decoder.Len() > 0 {
-		messages = append(messages, readMessage(&decoder))
+	for decoder.Len() > messageSizeBytes {
+		data := decoder.ReadFixed(uint64(binary.LittleEndian.Uint32(decoder.ReadFixed(messageSizeBytes))))
+		if decoder.Err() == nil {
+			header := wire.NewDecoder(data)
+			visit(messageKind(header.ReadUint8()), GroupID(header.ReadUvarint()), data)
+		}
 	}
-	if err := decoder.Err(); err != nil {
-		return nil, fmt.Errorf("message %d of a packet of %d bytes: %w", len(messages), len(packet), err)
+	if decoder.Len() > 0 || decoder.Err() != nil {
+		return fmt.Errorf("a packet of %d bytes ends within a message", len(packet))
 	}
-	return messages, nil
+	return nil
 }

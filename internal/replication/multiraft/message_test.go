@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -23,10 +24,18 @@ func encodePacket(messages []message) (packet []byte) {
 	return packet
 }
 
+func decodePacket(packet []byte) (messages []message, err error) {
+	splitErr := splitPacket(packet, func(_ messageKind, _ GroupID, data []byte) {
+		m, decodeErr := decodeMessage(data, new(messageStorage))
+		messages, err = append(messages, m), errors.Join(err, decodeErr)
+	})
+	return messages, errors.Join(err, splitErr)
+}
+
 func newSampleConfiguration() *configuration {
 	const rebuilt = 5<<membership.NodeIDBits | 2
 	members := membership.Configuration{Members: []ReplicaID{1, rebuilt, 3}, Voters: []ReplicaID{1, 3}, OutgoingVoters: []ReplicaID{1, rebuilt}}
-	return &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 3}}}
+	return &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 3}, []NodeID{5}}}
 }
 
 func newSampleMessages() (messages []message) {
@@ -37,7 +46,7 @@ func newSampleMessages() (messages []message) {
 		Entries: []*pb.Entry{newEntry(3, 9, pb.EntryNormal, []byte("data")), newEntry(3, 10, pb.EntryConfChange, nil)},
 	}
 	for _, body := range []messageBody{
-		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 6},
+		raftMessage{appendRequest}, &heartbeat{1, 2, 3, 4, 5, 6, 7, 8, digest}, &heartbeatReply{1, 2, 3, flagDamaged, 5, digest, 6, writeRate{7, true}},
 		absent{}, commitNotice{3, 8}, leadershipCheck{3, 7, true}, campaignRequest{3, 40}, probe{probeResult, 3, 5, 2}, padding(4), healthProbe{1, 2}, &poll{9}, recoveryNotice{ID: 2, Number: 8}, &createRequest{sample}, &createReply{9},
 		&pollReply{1, true, 2, entryID{3, 4}, sample, []*configuration{sample}, []recovery.Notice[ReplicaID]{{ID: 3, Number: 9}}},
 	} {
@@ -63,10 +72,14 @@ func TestMalformedPacketsAreRefused(t *testing.T) {
 		for length := 2; length < len(packet); length++ {
 			_, err := decodePacket(packet[:length])
 			require.Error(t, err, "kind %d, length %d", m.body.getKind(), length)
+			_, err = decodeMessage(packet[min(1+messageSizeBytes, length):length], new(messageStorage))
+			require.Error(t, err, "kind %d, length %d", m.body.getKind(), length)
 		}
+		_, err := decodeMessage(append(packet[1+messageSizeBytes:], 0), new(messageStorage))
+		require.Error(t, err, "kind %d with a further byte", m.body.getKind())
 	}
 	_, err := decodePacket([]byte{packetVersion + 1})
-	require.EqualError(t, err, "expected packet version 1, actual 2")
+	require.EqualError(t, err, "expected packet version 2, actual 3")
 	for _, kind := range []pb.MessageType{pb.MsgHup, pb.MsgProp, pb.MsgSnap, pb.MsgStorageApplyResp, pb.MsgReadIndex} {
 		_, err := decodePacket(appendMessage(nil, message{0, 1, 2, 0, 0, raftMessage{&pb.Message{Type: &kind, Term: new(uint64(1))}}}))
 		require.Error(t, err, kind)

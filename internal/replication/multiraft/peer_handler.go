@@ -3,6 +3,7 @@ package multiraft
 import (
 	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,17 +20,37 @@ func (h peerHandler) HandleMessages(from NodeID, packets [][]byte) {
 	}
 	lastHeard.(*atomic.Int64).Store(int64(h.getTimestamp()))
 
+	buffer := eventBufferPool.Get().(*[]event)
+	defer eventBufferPool.Put(buffer)
+	messages := (*buffer)[:0]
 	for _, packet := range packets {
-		messages, err := decodePacket(packet)
+		err := splitPacket(packet, func(kind messageKind, group GroupID, data []byte) {
+			if kind != kindHealth {
+				messages = append(messages, event{group: group, from: from, data: data})
+			} else if sendReply := h.handleHealthProbe(from, data); sendReply != nil {
+				messages = append(messages, event{group: group, run: sendReply})
+			}
+		})
 		if err != nil {
-			h.config.Logger.Error("dropping a malformed packet", "peer", from, "error", err)
-			continue
-		}
-		messages = h.takeHealthProbes(from, messages)
-		for _, w := range h.workers {
-			w.postMessages(from, messages)
+			h.config.Logger.Error("dropping the rest of a malformed packet", "peer", from, "error", err)
 		}
 	}
+	for _, w := range h.workers {
+		w.postMessages(messages)
+	}
+	clear(messages)
+	*buffer = messages
+}
+
+var eventBufferPool = sync.Pool{New: func() any { return new([]event) }}
+
+// decodePeerMessage returns false for a message that is malformed, or not from the node from to this one.
+func (h *Host) decodePeerMessage(from NodeID, data []byte, storage *messageStorage) (_ message, isValid bool) {
+	m, err := decodeMessage(data, storage)
+	if err != nil {
+		h.config.Logger.Error("dropping a malformed message", "peer", from, "bytes", len(data), "error", err)
+	}
+	return m, err == nil && m.from.GetNodeID() == from && m.to.GetNodeID() == h.config.NodeID
 }
 
 // getLastHeard returns the time of the latest packet from node, or 0.

@@ -17,6 +17,10 @@ const (
 	// roundMessageCount stands for a round's packets, fsyncs and thread wake-ups,
 	// which cost much more than a further proposal in the same round.
 	roundMessageCount = 4
+	// fullMessageBytes of entries outweigh the fixed cost of a message, so a longer wait for more would save nothing. It
+	// would idle the apply of a saturated group, whose clients have a bounded number of writes in flight.
+	fullMessageBytes = 16 << 10
+	byteRatePeriod   = 100 * time.Millisecond
 	// The grids are minBatchWindow times a power of two, so those of all nodes coincide.
 	minBatchWindow = 5 * time.Millisecond
 
@@ -36,8 +40,32 @@ type proposalState struct {
 	// earliestWakeAt is at most the earliest leadership.wakeAt; 0 means none.
 	earliestWakeAt timestamp
 	spareProposers []*replica
+	proposedBytes  byteRate
 
 	logBaseline, applyBaseline wait.Baseline
+}
+
+// byteRate measures over periods of at least byteRatePeriod.
+type byteRate struct {
+	periodStartedAt timestamp
+	periodBytes     int
+	// perSecond is the rate of the last period.
+	perSecond float64
+}
+
+func (r *byteRate) addBytes(now timestamp, byteCount int) {
+	r.periodBytes += byteCount
+	if elapsed := time.Duration(now - r.periodStartedAt); elapsed >= byteRatePeriod {
+		*r = byteRate{periodStartedAt: now, perSecond: float64(r.periodBytes) / elapsed.Seconds()}
+	}
+}
+
+// limitInterval returns interval, or the time for byteCount bytes if that is shorter.
+func (r *byteRate) limitInterval(interval time.Duration, byteCount int) time.Duration {
+	if r.perSecond*interval.Seconds() <= float64(byteCount) {
+		return interval
+	}
+	return time.Duration(float64(byteCount) / r.perSecond * float64(time.Second))
 }
 
 // pendingProposal is a proposal of this term that has not been applied.
@@ -121,7 +149,10 @@ func (w *worker) collectProposals() {
 	w.inboxMutex.Unlock()
 
 	proposalCount := 0
-	for _, r := range proposers {
+	for index, r := range proposers {
+		if index%prefetchedReplicaCount == 0 {
+			w.prefetchReplicas(proposers[index:min(index+prefetchedReplicaCount, len(proposers))])
+		}
 		for r.takeProposal() > 0 {
 			proposalCount++
 			// One entry per window would cap a shard at 1 MiB in up to 80 ms.
@@ -146,6 +177,7 @@ func (w *worker) collectProposals() {
 func (w *worker) delayNextProposals(proposalCount int) {
 	now := w.host.convertTimestamp(w.now)
 	interval := w.host.config.Load.GetRoundInterval(now, roundMessageCount+proposalCount*len(w.host.workers))
+	interval = w.proposedBytes.limitInterval(interval, (roundMessageCount+proposalCount)*fullMessageBytes)
 	var window time.Duration // The grid that is nearest to interval by ratio.
 	for next := minBatchWindow; next*7/10 <= interval; next *= 2 {
 		window = next
@@ -194,6 +226,7 @@ func (r *replica) takeProposal() (sizeBytes int) {
 	}
 	index := r.lastEntry.index + 1
 	if !r.proposeOnFastPath(proposal.Data) {
+		w.host.counters.slowProposals.Add(1)
 		if err := r.getNode().Propose(proposal.Data); err != nil {
 			r.logger.Error("Raft dropped a proposal; giving up leadership", "term", r.term, "error", err)
 			r.stopNode()
@@ -203,6 +236,7 @@ func (r *replica) takeProposal() (sizeBytes int) {
 	}
 	l.proposals = append(l.proposals, pendingProposal{index, len(proposal.Data), w.now, proposal.Context})
 	l.unappliedBytes += len(proposal.Data)
+	w.proposedBytes.addBytes(w.now, len(proposal.Data))
 	if machine := r.machine.deferring; machine != nil && !machine.CanDeferApply(proposal.Data) {
 		l.awaitedIndex = index
 	}

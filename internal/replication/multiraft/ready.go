@@ -88,6 +88,7 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 func (r *replica) storeEntries(entries []*pb.Entry) {
 	last := entries[len(entries)-1]
 	r.lastEntry = entryID{last.GetTerm(), last.GetIndex()}
+	r.log.PrefetchAppend()
 	r.worker.batch.AppendEntries(r.slot.id, entries)
 	r.saveHardState()
 	r.lastWrite.lastIndex, r.lastWrite.logVersion = r.lastEntry.index, r.logVersion
@@ -154,7 +155,7 @@ func (r *replica) adoptConfiguration(next *configuration) {
 		r.updatePeers()
 	}
 	if !next.IsMember(r.id) {
-		r.remove(next.HasVerifiedSuccessor(r.id, &previous.Configuration, next.desired.nodes))
+		r.remove(isDisposable(r.id, previous, next))
 		return
 	}
 	if r.node != nil {

@@ -15,8 +15,8 @@ func (r *replica) reconcile() {
 	r.stepTransfer(transfer.Heartbeat{IsLinkCheckDue: l.linkCheckPeriod != 0 && period != l.linkCheckPeriod})
 	l.linkCheckPeriod, l.isMembershipSettled = period, false
 	if r.canChangeConfiguration() && l.transfer.GetState() != transfer.Forcing {
-		desired := r.getDesiredNodes()
-		r.rebuildDamagedPeers(desired)
+		desired := r.getPlacement()
+		r.rebuildDamagedPeers(desired.listHosts())
 		l.isMembershipSettled = !r.advanceMembership(desired)
 	}
 }

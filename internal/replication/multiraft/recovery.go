@@ -62,7 +62,7 @@ func (r *replica) stepRecovery(event recovery.Event) {
 // listPossibleMembers returns an addressee on every node that may know a newer configuration.
 func (r *replica) listPossibleMembers() []ReplicaID {
 	ids := slices.Clone(r.configuration.Members)
-	for _, node := range r.getDesiredNodes() {
+	for _, node := range r.getPlacement().listHosts() {
 		if r.configuration.FindReplica(node) == 0 {
 			ids = append(ids, ReplicaID(node))
 		}

@@ -29,8 +29,12 @@ func (r *replica) needsReplay() bool {
 
 // isReplayUrgent reports whether clients wait for this replica: it leads, or is expected to.
 func (r *replica) isReplayUrgent() bool {
+	return r.leadership != nil || r.leader == 0 && r.isPreferredLeader()
+}
+
+func (r *replica) isPreferredLeader() bool {
 	desired := r.getDesiredNodes()
-	return r.leadership != nil || r.leader == 0 && len(desired) > 0 && desired[0] == r.id.GetNodeID()
+	return len(desired) > 0 && desired[0] == r.id.GetNodeID()
 }
 
 // scheduleReplay must follow each change that can make needsReplay true.
@@ -52,17 +56,21 @@ func (w *worker) startReplaySteps() {
 	})
 }
 
+// startSelectedReplaySteps starts with the preferred leaders. The node that starts first wins most elections, and each
+// other node then replays a different part of its groups.
 func (w *worker) startSelectedReplaySteps(isSelected func(*replica) bool, canStart func() bool) {
-	if !canStart() {
-		return
-	}
-	w.replayQueue = slices.DeleteFunc(w.replayQueue, func(r *replica) bool {
-		if !canStart() || !isSelected(r) {
-			return false
+	for _, needsPreference := range [...]bool{true, false} {
+		if !canStart() {
+			return
 		}
-		r.startReplayStep()
-		return true
-	})
+		w.replayQueue = slices.DeleteFunc(w.replayQueue, func(r *replica) bool {
+			if !canStart() || !isSelected(r) || needsPreference && !r.isPreferredLeader() {
+				return false
+			}
+			r.startReplayStep()
+			return true
+		})
+	}
 }
 
 func (r *replica) startReplayStep() {

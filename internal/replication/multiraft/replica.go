@@ -46,9 +46,11 @@ type replica struct {
 	fastPath fastPath
 	// nodeGeneration changes when node stops, which invalidates work in flight for it.
 	nodeGeneration uint64
-	isDirty        bool
-	isClosed       bool
-	isServing      bool
+	// prefetchedRound is the worker's roundNumber at the last prefetch.
+	prefetchedRound uint64
+	isDirty         bool
+	isClosed        bool
+	isServing       bool
 	// isAnsweringHeartbeat is true while Raft steps a MsgHeartbeatResp, for each of which it reads
 	// a probe's entries again. A node that was paused sends seconds of those at once.
 	isAnsweringHeartbeat bool
@@ -132,6 +134,7 @@ func (r *replica) close() {
 	r.stopNode()
 	r.closeMachine()
 	r.failReads(ErrClosed)
+	r.group.standby.close()
 }
 
 func (r *replica) markDirty() {
@@ -249,6 +252,7 @@ func (r *replica) handleRaftMessage(from ReplicaID, m *pb.Message) {
 		}
 	}
 	if r.handleOnFastPath(from, m) {
+		r.worker.isRaftMessageRetained = false
 		return
 	}
 	r.leaveFastPath()

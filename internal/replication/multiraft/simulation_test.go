@@ -48,7 +48,7 @@ func (f *faultSchedule) takeBackup(node NodeID) {
 }
 
 func (f *faultSchedule) drawNodes() (nodes []NodeID) {
-	for _, index := range f.random.Perm(len(f.nodes))[:f.replicaCount] {
+	for _, index := range f.random.Perm(len(f.nodes) - len(f.listStandbyNodes()))[:f.replicaCount] {
 		nodes = append(nodes, f.nodes[index].id)
 	}
 	return nodes

@@ -64,6 +64,11 @@ type simulator struct {
 	nodes          []*simulatedNode
 	desired        map[GroupID][]NodeID
 	desiredVersion uint64
+	// The node standbyID, unless 0, is in another site and has a standby replica of each group. Its packets take remoteDelay more, and
+	// those of the Bulk class share remoteBytesPerSecond unless that is 0.
+	standbyID            NodeID
+	remoteDelay          time.Duration
+	remoteBytesPerSecond int
 
 	lossRate         float64
 	maxDelay         time.Duration
@@ -222,6 +227,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	config := Config{
 		NodeID: node.id, Log: log, Transport: p, Machines: node.machines, Logger: logger, MaxLogBytes: s.maxLogBytes, PreserveEntries: s.preserveEntries,
 		IsDiskLow:       func() bool { return node.logSpaceBytes > 0 && log.Stats().RetainedBytes > node.logSpaceBytes },
+		IsRemote:        func(id NodeID) bool { return (id == s.standbyID) != (node.id == s.standbyID) },
 		IsDiskExhausted: func() bool { return node.isDiskExhausted },
 		TrustSoleVoter:  len(s.nodes) == 1 || s.trustsSoleVoter,
 		Health:          raftobserver.Health{Monitor: p.monitor, Transport: p}, Load: raftobserver.Load{},
@@ -240,7 +246,7 @@ func (s *simulator) startProcess(node *simulatedNode, bootstrapGroups map[GroupI
 	require.NoError(s.t, err)
 	p.host.bootstrapGroups(bootstrapGroups, func() {})
 	for _, id := range s.listGroups() {
-		p.host.SetDesiredNodes(id, s.desiredVersion, s.desired[id])
+		p.host.SetDesiredNodes(id, s.desiredVersion, s.desired[id], s.listStandbyNodes()...)
 	}
 	p.scheduleSync()
 }
@@ -302,12 +308,19 @@ func (s *simulator) isolate(id NodeID) {
 
 func (s *simulator) heal() { clear(s.blockedLinks) }
 
+func (s *simulator) listStandbyNodes() []NodeID {
+	if s.standbyID == 0 {
+		return nil
+	}
+	return []NodeID{s.standbyID}
+}
+
 func (s *simulator) setDesiredNodes(group GroupID, nodes ...NodeID) {
 	s.desired[group] = nodes
 	s.desiredVersion++
 	for _, node := range s.nodes {
 		if node.process != nil {
-			node.process.host.SetDesiredNodes(group, s.desiredVersion, nodes)
+			node.process.host.SetDesiredNodes(group, s.desiredVersion, nodes, s.listStandbyNodes()...)
 		}
 	}
 }
@@ -402,7 +415,14 @@ func (p *simulatedProcess) Send(to NodeID, class transport.Class, message []byte
 	if rate := max(p.node.retransmissionRate, receiver.node.retransmissionRate); rate > 0 && s.random.Float64() < rate {
 		s.linkBusyUntil[link] = max(s.linkBusyUntil[link], s.now+200*time.Millisecond)
 	}
-	receiver.schedule(s.linkBusyUntil[link]-s.now, func() { peerHandler{receiver.host}.HandleMessages(from, [][]byte{packet}) })
+	var distance time.Duration
+	if from == s.standbyID || to == s.standbyID {
+		distance = s.remoteDelay
+		if class == transport.Bulk && s.remoteBytesPerSecond > 0 {
+			s.linkBusyUntil[link] += time.Duration(len(packet)) * time.Second / time.Duration(s.remoteBytesPerSecond)
+		}
+	}
+	receiver.schedule(s.linkBusyUntil[link]-s.now+distance, func() { peerHandler{receiver.host}.HandleMessages(from, [][]byte{packet}) })
 	return true
 }
 

@@ -160,10 +160,6 @@ func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed fun
 
 // routeMessage passes a message to its replica, or answers for a replica that does not exist.
 func (w *worker) routeMessage(m message) {
-	if reply, isReply := m.body.(healthReply); isReply {
-		w.send(transport.Control, newHealthReply(m, reply.healthProbe))
-		return
-	}
 	slot := w.slots[m.group]
 	if request, isRequest := m.body.(*createRequest); isRequest {
 		w.handleCreateRequest(m, request)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Snapshots in flight, per node.
+	// Snapshots in flight, per node. Those to another site count separately, so that a slow link holds up no repair.
 	maxSendingSnapshots   = 8
 	maxReceivingSnapshots = 16
 	snapshotRetryTicks    = ticksPerSecond / 4
@@ -78,7 +78,7 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 	if p == nil || p.isReceivingSnapshot {
 		return
 	}
-	if p.reply.flags&flagDamaged != 0 && r.configuration.IsLearner(to) && !slices.Contains(r.getDesiredNodes(), to.GetNodeID()) {
+	if p.reply.flags&flagDamaged != 0 && r.configuration.IsLearner(to) && !slices.Contains(r.getPlacement().listHosts(), to.GetNodeID()) {
 		r.getNode().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
@@ -88,8 +88,12 @@ func (r *replica) sendSnapshot(to ReplicaID, minimumIndex uint64) {
 // startSnapshot reports the result to Raft, which ignores it unless it has requested a snapshot.
 func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
 	w, host, to := r.worker, r.worker.host, p.id
+	sendingCount := &host.sendingSnapshots
+	if p.isRemote {
+		sendingCount = &host.sendingRemoteSnapshots
+	}
 	if !r.hasOpenMachine() || !r.isPeerLive(p) || p.reply.flags&flagRestoring != 0 ||
-		w.tickCount < p.snapshotRetryTick || !acquireSlot(&host.sendingSnapshots, maxSendingSnapshots) {
+		w.tickCount < p.snapshotRetryTick || !acquireSlot(sendingCount, maxSendingSnapshots) {
 		r.getNode().ReportSnapshot(uint64(to), raft.SnapshotFailure)
 		return
 	}
@@ -99,7 +103,7 @@ func (r *replica) startSnapshot(p *peer, minimumIndex uint64) {
 	handle, header := r.machine, snapshotHeader{r.slot.id, r.id, to, r.term, minimumIndex}
 	writeBody := func(body io.Writer) error { return r.writeSnapshot(handle, body) }
 	host.scheduler.sendSnapshot(handle.closing, to.GetNodeID(), header.encode(), writeBody, func(err error) {
-		host.sendingSnapshots.Add(-1)
+		sendingCount.Add(-1)
 		status := raft.SnapshotFinish
 		if err == nil {
 			host.counters.snapshotsSent.Add(1)

@@ -14,7 +14,7 @@ import (
 func TestConfigurationOfFormat3IsRead(t *testing.T) {
 	decoder := wire.NewDecoder([]byte{3, 9, 2, 1, 2, 1, 4, 7, 3, 1, 2, 4})
 	members := membership.Configuration{Members: []ReplicaID{1, 2, 4}, Voters: []ReplicaID{1, 2}}
-	require.Equal(t, &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 4}}}, readConfiguration(&decoder))
+	require.Equal(t, &configuration{entryID{3, 9}, members, placement{7, []NodeID{1, 2, 4}, nil}}, readConfiguration(&decoder))
 	require.NoError(t, decoder.Err())
 	require.Zero(t, decoder.Len())
 }

@@ -82,6 +82,7 @@ func (r *replica) tick() {
 	}
 	r.tickDeferredApply()
 	r.tickReads()
+	r.tickStandbyWaiters()
 	r.tickMaintenance()
 }
 

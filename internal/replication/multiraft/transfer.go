@@ -75,7 +75,7 @@ func (r *replica) getTransferView() *transfer.View {
 	l, w, desired := r.leadership, r.worker, r.getDesiredNodes()
 	view := &w.transferView
 	*view = transfer.View{
-		Tick: w.tickCount, Configuration: &r.configuration.Configuration, Leader: r.id, Impairment: r.getLeaderImpairment(), CanAppend: w.canAppend(),
+		Tick: w.tickCount, Configuration: &r.configuration.Configuration, Leader: r.id, Impairment: r.getLeaderImpairment(), CanAppend: w.canAppend(), HasStalled: w.hasStalled(),
 		FirstIndex: l.firstIndex, CommitIndex: r.commitIndex, LastIndex: r.lastEntry.index, Voters: view.Voters[:0], Network: bulkNetwork{w.host},
 	}
 	for _, p := range l.peers {

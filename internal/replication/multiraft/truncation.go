@@ -33,6 +33,8 @@ func (r *replica) updateRetention() {
 	for _, p := range r.leadership.peers {
 		r.matchedIndex = min(r.matchedIndex, p.matchIndex)
 		switch isRestoring := p.reply.flags&flagRestoring != 0; {
+		case r.isRemoteLearner(p): // Its matchIndex keeps entries only within Config.MaxLogBytes.
+			p.pinnedIndex = 0
 		case p.isReceivingSnapshot:
 		case p.isCaughtUp || r.worker.tickCount-p.replyTick > pinTimeoutTicks:
 			p.pinnedIndex = 0

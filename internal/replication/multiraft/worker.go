@@ -11,19 +11,9 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
-const (
-	// maxInboxMessages bounds an inbox; Raft's flow control bounds the messages' bytes.
-	maxInboxMessages = 1 << 16
-	// maxPacketBytes is the size at which a packet is sent before the round ends. Its buffers then stay in the processor's
-	// cache, and the receiver works on it while the round goes on.
-	maxPacketBytes = 192 << 10
-)
-
-// event is a message if run is nil.
-type event struct {
-	message message
-	run     func()
-}
+// maxPacketBytes is the size at which a packet is sent before the round ends. Its buffers then stay in the processor's
+// cache, and the receiver works on it while the round goes on.
+const maxPacketBytes = 192 << 10
 
 // packet collects one round's messages for one peer and class.
 type packet struct {
@@ -64,6 +54,9 @@ type worker struct {
 	packets       []packet
 	// outgoingMessage backs the Raft messages of the fast path.
 	outgoingMessage raftMessageFields
+	incomingMessage messageStorage
+	// isRaftMessageRetained is false if only the fast path has seen the latest incoming Raft message.
+	isRaftMessageRetained bool
 	// readyQueues holds the machine queues that have got work since the last hand-off.
 	readyQueues     []*machineQueue
 	spareApplyTasks freeList[applyTask]
@@ -93,39 +86,6 @@ func newWorker(host *Host, random *rand.Rand) *worker {
 	return &worker{
 		host: host, random: random, wakeSignal: make(chan struct{}, 1),
 		slots: map[GroupID]*groupSlot{}, placements: map[GroupID]placement{},
-	}
-}
-
-// post runs a function on the worker, unless the host has stopped by then.
-func (w *worker) post(run func()) { w.postEvent(run, true) }
-
-// postEvent leaves a function that is not urgent for the next round that has another cause, at the latest a tick.
-func (w *worker) postEvent(run func(), isUrgent bool) {
-	w.inboxMutex.Lock()
-	w.inbox = append(w.inbox, event{run: run})
-	needsWake := isUrgent && !w.isWoken
-	w.isWoken = w.isWoken || isUrgent
-	w.inboxMutex.Unlock()
-	if needsWake {
-		w.host.scheduler.wakeWorker(w)
-	}
-}
-
-// postMessages queues those of a peer's messages that belong to this worker.
-func (w *worker) postMessages(from NodeID, messages []message) {
-	w.inboxMutex.Lock()
-	previousCount := len(w.inbox)
-	for _, m := range messages {
-		isAddressed := m.from.GetNodeID() == from && m.to.GetNodeID() == w.host.config.NodeID
-		if isAddressed && w.host.getWorker(m.group) == w && len(w.inbox) < maxInboxMessages {
-			w.inbox = append(w.inbox, event{message: m})
-		}
-	}
-	needsWake := !w.isWoken && len(w.inbox) > previousCount
-	w.isWoken = w.isWoken || needsWake
-	w.inboxMutex.Unlock()
-	if needsWake {
-		w.host.scheduler.wakeWorker(w)
 	}
 }
 
@@ -173,23 +133,6 @@ func (w *worker) runRound() (deadline timestamp) {
 	return min(max(w.nextTickAt, w.deferredUntil), w.getProposalDeadline(), w.getReadDeadline(), w.getBacklogDeadline())
 }
 
-func (w *worker) handleInbox() {
-	w.inboxMutex.Lock()
-	events := w.inbox
-	w.inbox, w.isWoken = w.spareInbox, false
-	w.inboxMutex.Unlock()
-	w.now = w.host.getTimestamp()
-	for i := range events {
-		if events[i].run != nil {
-			events[i].run()
-		} else {
-			w.routeMessage(events[i].message)
-		}
-	}
-	clear(events)
-	w.spareInbox = events[:0]
-}
-
 func (w *worker) handleDirtyReplicas() {
 	for i := 0; i < len(w.dirtyReplicas); i++ {
 		r := w.dirtyReplicas[i]
@@ -201,9 +144,12 @@ func (w *worker) handleDirtyReplicas() {
 }
 
 func (w *worker) visitReplicas(visit func(*replica)) {
-	for _, r := range w.replicas {
-		if !r.isClosed {
-			visit(r)
+	for replicas := range slices.Chunk(w.replicas, prefetchedReplicaCount) {
+		w.prefetchReplicas(replicas)
+		for _, r := range replicas {
+			if !r.isClosed {
+				visit(r)
+			}
 		}
 	}
 }

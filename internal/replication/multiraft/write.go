@@ -1,8 +1,12 @@
 package multiraft
 
 import (
+	"slices"
+	"unsafe"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/observer"
 )
 
@@ -114,11 +118,23 @@ func (w *worker) appendBatch() {
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
 			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)
-			for _, write := range writes {
-				write.replica.finishWrite(write)
-				*write = pendingWrite{}
-				w.spareWrites.put(write)
-			}
+			w.finishWrites(writes)
 		})
 	})
+}
+
+func (w *worker) finishWrites(allWrites []*pendingWrite) {
+	for writes := range slices.Chunk(allWrites, prefetchedReplicaCount) {
+		prefetch.ReadEach(writes, unsafe.Sizeof(pendingWrite{}))
+		replicas := make([]*replica, 0, prefetchedReplicaCount)
+		for _, write := range writes {
+			replicas = append(replicas, write.replica)
+		}
+		w.prefetchReplicas(replicas)
+		for _, write := range writes {
+			write.replica.finishWrite(write)
+			*write = pendingWrite{}
+			w.spareWrites.put(write)
+		}
+	}
 }

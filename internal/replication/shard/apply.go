@@ -22,10 +22,6 @@ type applier struct {
 	isFlushRequested bool
 	// flushedIndex is the applied index of the last flush that was started.
 	flushedIndex uint64
-
-	outcomes       []wire.Outcome
-	keyedPositions []keyedPosition
-	transactions   wire.TransactionReader
 }
 
 // classifyError marks corrupt, missing and unreadable files as damage, so that the replica is rebuilt instead of stopping the node.
@@ -41,6 +37,7 @@ func classifyError(shard uint32, err error) error {
 
 // Apply implements multiraft.StateMachine.
 func (r *Replica) Apply(entries []multiraft.Entry) error {
+	r.prefetchState(entries)
 	batch := entryBatchPool.Get().(*entryBatch)
 	defer entryBatchPool.Put(batch)
 	if isBacklog(entries) && r.store.IsTreeCold() {
@@ -49,7 +46,7 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 		}
 	}
 	for len(entries) > 0 {
-		err := batch.decodeEntries(entries, &r.transactions)
+		err := batch.decodeEntries(entries)
 		if err == nil {
 			err = r.applyBatch(batch)
 		}
@@ -80,7 +77,7 @@ func (r *Replica) loadLeaves(batch *entryBatch, entries []multiraft.Entry) error
 	defer batch.reset()
 	var keys [][]byte
 	for len(entries) > 0 {
-		if err := batch.decodeEntries(entries, &r.transactions); err != nil {
+		if err := batch.decodeEntries(entries); err != nil {
 			return err
 		}
 		for index := range batch.writes {
@@ -97,6 +94,7 @@ func (r *Replica) loadLeaves(batch *entryBatch, entries []multiraft.Entry) error
 func (r *Replica) CanDeferApply(data []byte) bool { return !isPublishPoint(data) }
 
 func (r *Replica) applyBatch(batch *entryBatch) error {
+	r.prefetchReferents(batch)
 	if err := r.store.Prepare(batch.writes); err != nil {
 		return err
 	}
@@ -132,7 +130,7 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 	r.version = max(r.version, header.version)
 	r.advanceClock(header.clockMs)
 	r.applyTime(header.markMs)
-	r.sessionCount.Store(int64(r.sessions.count))
+	r.sessionCount.Store(int64(r.sessions.getCount()))
 	r.applyRetention(header)
 	r.operations.Expire(r.horizonMs, r.appliedIndex)
 
@@ -168,8 +166,8 @@ type keyedPosition struct {
 
 // executeTransactions executes those of one command of batch. The result is valid until the next call.
 func (r *Replica) executeTransactions(batch *entryBatch, transactions []decodedTransaction) (Result, error) {
-	outcomes := r.outcomes[:0]
-	r.keyedPositions = r.keyedPositions[:0]
+	outcomes := batch.outcomes[:0]
+	batch.keyedPositions = batch.keyedPositions[:0]
 	for index := range transactions {
 		transaction := &transactions[index]
 		execute := func() (wire.Outcome, error) {
@@ -186,17 +184,17 @@ func (r *Replica) executeTransactions(batch *entryBatch, transactions []decodedT
 		} else {
 			keyed := keyedPosition{transactionIndex: index}
 			outcome, keyed.position, err = r.executeKeyed(transaction.idempotencyKey, transaction.packedOperations, execute)
-			r.keyedPositions = append(r.keyedPositions, keyed)
+			batch.keyedPositions = append(batch.keyedPositions, keyed)
 		}
 		if err != nil {
 			return Result{}, err
 		}
 		outcomes = append(outcomes, outcome)
 	}
-	r.outcomes = outcomes
+	batch.outcomes = outcomes
 	r.writeCount.Add(uint64(len(outcomes)))
 	result := Result{Position: r.position, Outcomes: outcomes}
-	for _, keyed := range r.keyedPositions {
+	for _, keyed := range batch.keyedPositions {
 		if len(outcomes) == 1 {
 			result.Position = keyed.position
 		} else if keyed.position != result.Position {

@@ -35,11 +35,10 @@ func (s *state) admitCommand(command *Command) (*session, Result, *apierror.Erro
 			refusal.KnownIndex = s.appliedIndex
 			return nil, Result{}, refusal
 		}
-		if s.sessions.count >= maxRecordCount {
-			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", s.sessions.count)
+		if s.sessions.getCount() >= maxRecordCount {
+			return nil, Result{}, apierror.New(apierror.Overloaded, "the shard has %d sessions, which is the limit; reuse clients", s.sessions.getCount())
 		}
-		current = newSession(command.Session, s.appliedIndex)
-		s.sessions.insert(current)
+		current = s.sessions.insert(command.Session, s.appliedIndex)
 	}
 	current.usedClockMs = s.clockMs
 	unacknowledgedCount := current.lastSequence - min(command.AcknowledgedSequence, current.lastSequence)
@@ -124,7 +123,7 @@ func (s *state) advanceClock(clockMs uint64) {
 		}
 		return isExpired
 	})
-	if len(kept) < s.sessions.count {
+	if len(kept) < s.sessions.getCount() {
 		s.sessions.replaceAll(kept)
 	}
 	s.keys.Expire(s.clockMs - min(s.clockMs, sessionLifetimeMs))

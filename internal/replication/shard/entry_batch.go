@@ -24,6 +24,11 @@ type entryBatch struct {
 	checks []operationCheck
 	// buffer holds the commands of the compressed entries.
 	buffer []byte
+
+	// The remaining fields are buffers. Those of a replica would have left the processor's cache by its next entry.
+	reader         wire.TransactionReader
+	outcomes       []wire.Outcome
+	keyedPositions []keyedPosition
 }
 
 type decodedEntry struct {
@@ -52,7 +57,7 @@ type operationCheck struct {
 var entryBatchPool = sync.Pool{New: func() any { return new(entryBatch) }}
 
 // decodeEntries takes entries up to the first publish point, or until it holds maxEntryBytes.
-func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.TransactionReader) (err error) {
+func (b *entryBatch) decodeEntries(entries []multiraft.Entry) (err error) {
 	for _, entry := range entries {
 		// Raft's own entries are publish points, so a new leader publishes what its predecessor did not.
 		decoded := decodedEntry{Entry: entry, header: entryHeader{publish: true}, firstCommand: len(b.commands)}
@@ -75,6 +80,7 @@ func (b *entryBatch) decodeEntries(entries []multiraft.Entry, reader *wire.Trans
 			break
 		}
 	}
+	reader := &b.reader
 	for index := range b.commands {
 		b.firstTransactions = append(b.firstTransactions, len(b.transactions))
 		for reader.Reset(b.commands[index].Transactions); reader.Next(); {
@@ -117,5 +123,6 @@ func (b *entryBatch) reset() {
 	clear(b.commands)
 	clear(b.transactions)
 	clear(b.writes)
-	*b = entryBatch{b.entries[:0], b.commands[:0], b.firstTransactions[:0], b.transactions[:0], b.writes[:0], b.checks[:0], b.buffer[:0]}
+	b.entries, b.commands, b.firstTransactions, b.transactions = b.entries[:0], b.commands[:0], b.firstTransactions[:0], b.transactions[:0]
+	b.writes, b.checks, b.buffer = b.writes[:0], b.checks[:0], b.buffer[:0]
 }

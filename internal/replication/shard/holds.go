@@ -2,7 +2,6 @@ package shard
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -68,22 +67,15 @@ func (r *Replica) applyRetention(header *entryHeader) {
 	if header.holds.version < r.holdSet.version {
 		return
 	}
-	if !slices.Equal(header.holds.holds, r.holdSet.holds) {
-		r.store.SetHolds(header.holds.holds)
-	}
 	r.holdSet.version, r.holdSet.holds = header.holds.version, header.holds.holds
 	if header.holds.slots.getVersion() > r.holdSet.slots.getVersion() {
 		r.holdSet.slots = header.holds.slots
 		r.publishSlots()
 	}
-	if header.horizonMs > r.horizonMs {
-		r.horizonMs = header.horizonMs
-		r.store.SetHorizon(r.horizonMs)
-	}
+	r.horizonMs = max(r.horizonMs, header.horizonMs)
+	r.passRetentionToStore()
 }
 
-// restoreRetention gives a store that was just opened the holds, and only then the horizon.
-func (s *state) restoreRetention(store *history.Store) {
-	store.SetHolds(s.holdSet.holds)
-	store.SetHorizon(s.horizonMs)
+func (r *Replica) passRetentionToStore() {
+	r.SetStoreRetention(Retention{r.appliedIndex, r.horizonMs, r.holdSet.holds})
 }

@@ -60,6 +60,19 @@ func TestHolds(t *testing.T) {
 		f.runLeader(time.Second, 0, false)
 		require.ErrorIs(f, held.readDiff(held.root), history.ErrRootNotRetained)
 	})
+	runExpiryTest(t, "that another replica has applied outlasts the entries before it", func(f *expiryFixture) {
+		held := holdCurrentRoot(f, time.Hour)
+		ahead := f.replica.GetStoreRetention()
+		require.NotEmpty(f, ahead.Holds)
+		ahead.Index += 1 << 20
+		f.replica.SetStoreRetention(ahead)
+		f.setHoldTable(shortRetention, wire.HoldTable{Version: 8})
+		f.runLeader(time.Second, 0, true)
+		require.Empty(f, f.replica.holdSet.holds)
+		require.NoError(f, held.readDiff(held.root))
+		f.replica.SetStoreRetention(Retention{Index: ahead.Index + 1, HorizonMs: ahead.HorizonMs})
+		require.ErrorIs(f, held.readDiff(held.root), history.ErrRootNotRetained)
+	})
 	runExpiryTest(t, "is part of the saved state", func(f *expiryFixture) {
 		holdCurrentRoot(f, time.Hour)
 		decoded, err := decodeState(f.replica.encode())

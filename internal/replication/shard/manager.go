@@ -27,13 +27,17 @@ type Publisher interface {
 
 // Config holds the dependencies of a Manager.
 type Config struct {
-	FS vfs.FS
+	// LacksBacklogSpace, if set, reports whether the backlog of merges is about to fill the disk. It does not block.
+	LacksBacklogSpace func() bool
+	FS                vfs.FS
 	// Directory gets one subdirectory per replica.
 	Directory string
 	History   *history.Environment
 	Publisher Publisher
 	// GetRetention runs on the commit path and must not block.
 	GetRetention func() wire.RetentionPolicy
+	// ErasureDelay, unless 0, bounds the interval of an idle leader's entries as the retention period does.
+	ErasureDelay time.Duration
 	// IdempotencyIndexBytes bounds the memory that indexes the idempotency keys of all replicas. Their memtables have an equal budget.
 	IdempotencyIndexBytes int64
 	// ObserveCommit receives the latency and transaction count of each entry that this node proposed.
@@ -44,11 +48,12 @@ type Config struct {
 
 // Manager owns the replicas of one node. It implements multiraft.MachineFactory.
 type Manager struct {
-	config           Config
-	idempotency      idempotency.Environment
-	replicas         [wire.MaxShardCount]atomic.Pointer[Replica]
-	pendingBytes     atomic.Int64
-	timeSetBackCount atomic.Uint64
+	config            Config
+	idempotency       idempotency.Environment
+	replicas          [wire.MaxShardCount]atomic.Pointer[Replica]
+	pendingBytes      atomic.Int64
+	refusedWriteCount atomic.Uint64
+	timeSetBackCount  atomic.Uint64
 	// preloads maps a shard to its unclaimed *preload.
 	preloads sync.Map
 	repairs  repairs
@@ -121,7 +126,7 @@ func (m *Manager) newReplica(shard uint32, group raftGroup, directory string, st
 		store.RecordDamage(fmt.Errorf("%w: found before the last start", history.ErrCorrupt))
 	}
 	store.SetScrubTasks(replica.listScrubTasks)
-	replica.restoreRetention(store)
+	replica.passRetentionToStore()
 	replica.publishSlots()
 	replica.publishTime()
 	replica.view.undatedClockMs = replica.clockMs
@@ -153,6 +158,9 @@ func (m *Manager) ListReplicas() iter.Seq2[uint32, *Replica] {
 		}
 	}
 }
+
+// GetRefusedWriteCount counts the attempts of transactions that a shard refused as overloaded.
+func (m *Manager) GetRefusedWriteCount() uint64 { return m.refusedWriteCount.Load() }
 
 // GetPendingBytes returns the size of the writes that are queued or proposed on this node.
 func (m *Manager) GetPendingBytes() int64 { return m.pendingBytes.Load() }

@@ -1,14 +1,16 @@
 package shard
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/history"
 )
 
-// maxConcurrentPreloads leaves processors to the recovery of the log.
-const maxConcurrentPreloads = 5
+// processorsPerPreload leaves processors to the recovery of the log. A node that finishes that late loses its
+// elections, and its preloads were then in vain.
+const processorsPerPreload = 2
 
 // preload is the opening of a store ahead of its replica. A claim waits for once, or else prevents it.
 type preload struct {
@@ -37,7 +39,7 @@ func (m *Manager) PreloadStores(shards []uint32) (stop func()) {
 		}
 	}
 	close(tasks)
-	for range min(maxConcurrentPreloads, len(shards)) {
+	for range min(max(runtime.GOMAXPROCS(0)/processorsPerPreload, 1), len(shards)) {
 		go func() {
 			for task := range tasks {
 				task()

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -131,6 +132,7 @@ func (p *proposer) enqueueWrite(write *Write, now time.Time) (isFirst bool, refu
 	isCheckDue := isFirst || write.IsWriteBack || p.uncheckedBytes+size > maxUncheckedBytes
 	if isCheckDue {
 		if refusal := p.checkLimits(write, now); refusal != nil {
+			p.replica.manager.refusedWriteCount.Add(uint64(write.TransactionCount))
 			return false, refusal
 		}
 	}
@@ -186,9 +188,22 @@ func (p *proposer) requestPublish() {
 	}
 }
 
-// getWriteDuration returns the time that byteCount bytes of writes take at the store's rate limit, and 0 without one.
+// getWriteDuration returns the time that byteCount bytes of writes take at the shard's rate limit, and 0 without one.
+// The leader's own flushes count because they would block its applies.
 func (p *proposer) getWriteDuration(byteCount int) time.Duration {
-	return time.Duration(float64(byteCount) / p.replica.store.GetWriteRateLimit() * float64(time.Second))
+	limit := min(p.replica.store.GetFlushRateLimit(), p.replica.group.GetQuorumWriteRate())
+	return time.Duration(float64(byteCount) / limit * float64(time.Second))
+}
+
+// GetBackgroundRateLimit implements multiraft.RateLimitingMachine.
+func (r *Replica) GetBackgroundRateLimit() (limit float64, isMandatory bool) {
+	lacksSpace := r.manager.config.LacksBacklogSpace
+	return r.store.GetMergeRateLimit(), lacksSpace != nil && lacksSpace()
+}
+
+// getTickInterval returns how long an idle leader may delay the expiry of a root, and with it the erasure of its values.
+func (p *proposer) getTickInterval(retention time.Duration) time.Duration {
+	return min(min(retention, cmp.Or(p.replica.manager.config.ErasureDelay, retention))/50, 10*time.Minute)
 }
 
 // TakeProposal implements multiraft.StateMachine.
@@ -222,7 +237,7 @@ func (p *proposer) takeWrites(now time.Time, retention wire.RetentionPolicy) (ne
 	publishInterval := getPublishInterval(p.replica.group.GetBatchWindow(), p.isPublishRequested)
 	elapsedIntervalCount := int(now.Sub(p.publishedAt) / publishInterval)
 	header.publish = elapsedIntervalCount > 0 || p.earlyPublishCount > 0 && hasWrites || header.isOperation
-	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= min(retention.Period/50, 10*time.Minute)
+	isTickDue := p.hasSupersededRoots.Load() && now.Sub(p.proposedAt) >= p.getTickInterval(retention.Period)
 	isSlotSetDue := p.replica.isSlotSetDue(&retention)
 	isTickDue = isTickDue || isSlotSetDue && len(p.proposals) == 0
 	if hasWrites || header.publish && (p.hasUnpublishedWrites || isTickDue) {

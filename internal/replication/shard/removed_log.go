@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -180,6 +181,8 @@ type removedGroup struct{}
 func (removedGroup) GetMembers() multiraft.Members { return multiraft.Members{} }
 func (removedGroup) Wake()                         {}
 func (removedGroup) GetBatchWindow() time.Duration { return 0 }
-func (removedGroup) ReadIndex(done func(error))    { done(multiraft.ErrClosed) }
-func (removedGroup) GetStatus() multiraft.Status   { return multiraft.Status{} }
-func (removedGroup) ReportDamage(error)            {}
+
+func (removedGroup) GetQuorumWriteRate() float64 { return math.Inf(1) }
+func (removedGroup) ReadIndex(done func(error))  { done(multiraft.ErrClosed) }
+func (removedGroup) GetStatus() multiraft.Status { return multiraft.Status{} }
+func (removedGroup) ReportDamage(error)          {}

@@ -44,6 +44,8 @@ type RepairConfig struct {
 	ListDesiredNodes func(shard uint32) []uint32
 	// IsSkippedGeneration reports whether a recovery of shard may have lost the root at generation. It may be nil.
 	IsSkippedGeneration func(shard uint32, generation uint64) bool
+	// IsRemoteStandby reports whether a node has a standby replica of shard in another site. No repair waits for such a node. It may be nil.
+	IsRemoteStandby func(shard, nodeID uint32) bool
 	// IsSoleCopy is true if each shard has one replica.
 	IsSoleCopy bool
 	// BytesPerSecond limits what the repairs of a node read, together.
@@ -212,11 +214,21 @@ func listMemberNodes(group raftGroup) []uint32 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(members.Voters, members.Learners))))
 }
 
+// isSource reports whether a fetcher may read the replica of shard on a node.
+func (m *Manager) isSource(shard, nodeID uint32) bool {
+	config := &m.repairs.config
+	return nodeID != config.NodeID && (config.IsRemoteStandby == nil || !config.IsRemoteStandby(shard, nodeID))
+}
+
+func (m *Manager) isOnlySource(shard uint32, group raftGroup) bool {
+	return !slices.ContainsFunc(listMemberNodes(group), func(nodeID uint32) bool { return m.isSource(shard, nodeID) })
+}
+
 // newFetcher returns a fetcher that reads the replicas of shard on other nodes, in random order.
 func (m *Manager) newFetcher(shard uint32, nodeIDs []uint32) *historysync.Fetcher {
 	fetcher := &historysync.Fetcher{SpanBytes: m.repairs.config.SpanBytes}
 	for _, index := range rand.Perm(len(nodeIDs)) {
-		if nodeIDs[index] != m.repairs.config.NodeID {
+		if m.isSource(shard, nodeIDs[index]) {
 			fetcher.Peers = append(fetcher.Peers, m.repairs.config.NewPeerSource(nodeIDs[index], shard))
 		}
 	}
@@ -227,6 +239,9 @@ func (r *repairs) limitRate(ctx context.Context, byteCount int) error {
 	return r.limiter.WaitN(ctx, min(byteCount, r.limiter.Burst()))
 }
 
+// These bound the CPU time of a page. The rest of its duration is a wait for the peer, which is no reason to yield.
+const maxWorkPerPage, maxWorkPerByte = time.Millisecond, 100 * time.Nanosecond
+
 // newPacer returns a function that delays a repair to the rate limit and to the node's load, and ends it before it fills the disk.
 func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 	repairs, resumedAt := &m.repairs, time.Now()
@@ -234,7 +249,7 @@ func (m *Manager) newPacer() func(ctx context.Context, byteCount int) error {
 		if repairs.config.IsDiskLow() {
 			return errDiskLow
 		}
-		repairs.config.Yield(ctx, time.Since(resumedAt))
+		repairs.config.Yield(ctx, min(time.Since(resumedAt), maxWorkPerPage+time.Duration(byteCount)*maxWorkPerByte))
 		err := repairs.limitRate(ctx, byteCount)
 		resumedAt = time.Now()
 		return err

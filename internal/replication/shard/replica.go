@@ -13,6 +13,7 @@ type raftGroup interface {
 	GetMembers() multiraft.Members
 	Wake()
 	GetBatchWindow() time.Duration
+	GetQuorumWriteRate() float64
 	ReadIndex(done func(error))
 	GetStatus() multiraft.Status
 	ReportDamage(error)
@@ -28,13 +29,14 @@ type Replica struct {
 	isRemoved bool
 
 	applier
-	proposer     proposer
-	steps        stepScheduler
-	view         readerState
-	digests      digestRing
-	appliedTime  atomic.Pointer[appliedTime]
-	durableIndex atomic.Uint64
-	writeCount   atomic.Uint64
+	proposer       proposer
+	steps          stepScheduler
+	view           readerState
+	digests        digestRing
+	storeRetention storeRetention
+	appliedTime    atomic.Pointer[appliedTime]
+	durableIndex   atomic.Uint64
+	writeCount     atomic.Uint64
 	// partialSince is the generation of the oldest root if the replica lacks older history, and else 0.
 	partialSince uint64
 	// durableIndexLimit is set by pinDurableState.

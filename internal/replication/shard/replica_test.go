@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -45,7 +46,9 @@ type fixture struct {
 
 func (f *fixture) Wake()                         {}
 func (f *fixture) GetBatchWindow() time.Duration { return f.batchWindow }
-func (f *fixture) ReadIndex(done func(error))    { done(nil) }
+
+func (f *fixture) GetQuorumWriteRate() float64 { return math.Inf(1) }
+func (f *fixture) ReadIndex(done func(error))  { done(nil) }
 func (f *fixture) GetStatus() multiraft.Status {
 	return multiraft.Status{Leader: 2, ConfirmedAt: time.Now().Add(-f.lag)}
 }
@@ -359,12 +362,14 @@ func TestSnapshotCarriesSessionsAndHistory(t *testing.T) {
 }
 
 func TestLargeEntryIsCompressed(t *testing.T) {
-	f, value := newFixture(t), strings.Repeat("parcel", 1000)
-	f.propose(newCommand(1, 1, newPut("k", value)))
-	proposal, _ := f.replica.TakeProposal(f.now)
-	require.Less(t, len(proposal.Data), len(value)/10)
-	f.applyProposal(proposal)
-	f.requireValue("k", value)
+	for _, repeatCount := range []int{1000, minEntropyCodedBytes} {
+		f, value := newFixture(t), strings.Repeat("parcel", repeatCount)
+		f.propose(newCommand(1, 1, newPut("k", value)))
+		proposal, _ := f.replica.TakeProposal(f.now)
+		require.Less(t, len(proposal.Data), len(value)/10)
+		f.applyProposal(proposal)
+		f.requireValue("k", value)
+	}
 }
 
 func FuzzDecode(f *testing.F) {
@@ -372,8 +377,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion1, publish: true, clockMs: 5}, wire.AppendCommand(nil, &command)))
 	f.Add(encodeEntry(entryHeader{version: wire.FormatVersion2}, slices.Repeat(wire.AppendCommand(nil, &command), 100)))
 	sessions := &sessionTable{}
-	sessions.insert(newSession(SessionID{1}, 0))
-	sessions.list()[0].addResult(&Result{})
+	sessions.insert(SessionID{1}, 0).addResult(&Result{})
 	f.Add((&state{version: wire.FormatVersion2, keys: &idempotency.Table{}, operations: operation.NewTable(), sessions: sessions}).encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeState(data); err == nil {

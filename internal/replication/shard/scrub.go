@@ -35,7 +35,7 @@ func (r *Replica) listScrubTasks() (tasks []history.ScrubTask) {
 				return nil
 			}
 			// The only replica goes on until a write needs the damaged block, because the file may expire first.
-			if group := r.manager.getSlot(r.shard).getGroup(); group != nil && len(listMemberNodes(group)) == 1 {
+			if group := r.manager.getSlot(r.shard).getGroup(); group != nil && r.manager.isOnlySource(r.shard, group) {
 				return err
 			}
 			r.group.ReportDamage(classifyError(r.shard, err))

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"hash/maphash"
-	"slices"
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
@@ -20,10 +19,11 @@ type session struct {
 	inlineResults [56]byte
 }
 
-func newSession(id SessionID, openIndex uint64) *session {
-	s := &session{id: id, openIndex: openIndex}
-	s.results = s.inlineResults[:0]
-	return s
+// copyFrom keeps results that are inline so. No other buffer has their capacity.
+func (s *session) copyFrom(source *session) {
+	if *s = *source; cap(s.results) == len(s.inlineResults) {
+		s.results = s.inlineResults[:len(s.results)]
+	}
 }
 
 func getResultBytes(result *Result) int {
@@ -81,32 +81,55 @@ func (s *session) discardOutcomes() (byteCount int) {
 }
 
 // sessionTable is a hash table with linear probing. Unlike a map, it lets the applier prefetch a session without waiting for it.
+// The sessions are adjacent, since a miss of the address translation costs more than one of the cache.
 type sessionTable struct {
-	// slots is empty, or its length is a power of two and over twice count.
-	slots []*session
-	count int
+	// sessions move when one is inserted.
+	sessions []session
+	// slots is empty, or its length is a power of two and 4/3 of the capacity of sessions.
+	slots []sessionSlot
 	// seed keeps a client from choosing IDs that collide.
 	seed maphash.Seed
-	// mutex guards the applier's changes of slots against contains.
+	// mutex guards the applier's changes of the table against contains.
 	mutex sync.Mutex
 }
 
-func (t *sessionTable) getHash(id *SessionID) int { return int(maphash.Bytes(t.seed, id[:]) >> 33) }
+type sessionSlot struct {
+	hash uint32
+	// number is the session's index plus 1, or 0 in an empty slot.
+	number uint32
+}
 
-// findSlot returns the slot that has id, or else an empty one. slots must not be empty.
-func (t *sessionTable) findSlot(id *SessionID) **session {
-	for index := t.getHash(id); ; index++ {
-		if slot := &t.slots[index&(len(t.slots)-1)]; *slot == nil || (*slot).id == *id {
+func (t *sessionTable) getCount() int { return len(t.sessions) }
+
+func (t *sessionTable) getHash(id *SessionID) uint32 { return uint32(maphash.Bytes(t.seed, id[:])) }
+
+// findSlot returns the first slot from index on that is empty or has hash. slots must not be empty.
+func (t *sessionTable) findSlot(hash, index uint32) uint32 {
+	for ; ; index++ {
+		index &= uint32(len(t.slots) - 1)
+		if slot := t.slots[index]; slot.number == 0 || slot.hash == hash {
+			return index
+		}
+	}
+}
+
+// findSessionSlot returns the slot that has id, or else an empty one.
+func (t *sessionTable) findSessionSlot(id *SessionID, hash uint32) *sessionSlot {
+	for index := t.findSlot(hash, hash); ; index = t.findSlot(hash, index+1) {
+		if slot := &t.slots[index]; slot.number == 0 || t.sessions[slot.number-1].id == *id {
 			return slot
 		}
 	}
 }
 
 func (t *sessionTable) find(id *SessionID) *session {
-	if t.count == 0 {
+	if len(t.slots) == 0 {
 		return nil
 	}
-	return *t.findSlot(id)
+	if number := t.findSessionSlot(id, t.getHash(id)).number; number != 0 {
+		return &t.sessions[number-1]
+	}
+	return nil
 }
 
 // contains may run beside the application of entries.
@@ -116,45 +139,66 @@ func (t *sessionTable) contains(id *SessionID) bool {
 	return t.find(id) != nil
 }
 
-// insert adds a session whose ID is not in the table.
-func (t *sessionTable) insert(added *session) {
-	if 2*(t.count+1) >= len(t.slots) {
-		t.replaceAll(append(t.list(), added))
-		return
+// insert opens a session whose ID is not in the table.
+func (t *sessionTable) insert(id SessionID, openIndex uint64) *session {
+	if len(t.sessions) == cap(t.sessions) {
+		t.replaceAll(t.list())
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	*t.findSlot(&added.id) = added
-	t.count++
+	added := t.addSession(id)
+	added.openIndex, added.results = openIndex, added.inlineResults[:0]
+	return added
+}
+
+// addSession requires the mutex and spare capacity.
+func (t *sessionTable) addSession(id SessionID) *session {
+	hash := t.getHash(&id)
+	t.sessions = append(t.sessions, session{id: id})
+	*t.findSessionSlot(&id, hash) = sessionSlot{hash, uint32(len(t.sessions))}
+	return &t.sessions[len(t.sessions)-1]
 }
 
 // list returns the sessions in no order.
 func (t *sessionTable) list() []*session {
-	return slices.DeleteFunc(slices.Clone(t.slots), func(slot *session) bool { return slot == nil })
+	sessions := make([]*session, len(t.sessions))
+	for index := range sessions {
+		sessions[index] = &t.sessions[index]
+	}
+	return sessions
 }
 
+// replaceAll copies sessions, and leaves room for at least one more.
 func (t *sessionTable) replaceAll(sessions []*session) {
-	slotCount := 1
-	for slotCount <= 2*len(sessions) {
+	slotCount := 4
+	for slotCount/4*3 <= len(sessions) {
 		slotCount *= 2
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.slots, t.count, t.seed = make([]*session, slotCount), len(sessions), maphash.MakeSeed()
+	t.sessions, t.slots, t.seed = make([]session, 0, slotCount/4*3), make([]sessionSlot, slotCount), maphash.MakeSeed()
 	for _, kept := range sessions {
-		*t.findSlot(&kept.id) = kept
+		t.addSession(kept.id).copyFrom(kept)
+	}
+}
+
+// prefetchSlots precedes prefetchSessions for commandCount commands.
+func (t *sessionTable) prefetchSlots(commandCount int) {
+	if len(t.slots) <= 32*commandCount {
+		prefetch.ReadSlice(t.slots)
 	}
 }
 
 // prefetchSessions starts loading the sessions of commands, so that their cache misses overlap.
 func (t *sessionTable) prefetchSessions(commands []Command) {
-	if t.count == 0 {
+	if len(t.sessions) <= len(commands) {
+		prefetch.ReadSlice(t.sessions)
 		return
 	}
-	if len(t.slots) <= 16*len(commands) {
-		prefetch.ReadSlice(t.slots)
-	}
 	for index := range commands {
-		prefetch.Read(t.slots[t.getHash(&commands[index].Session)&(len(t.slots)-1)])
+		hash := t.getHash(&commands[index].Session)
+		if number := t.slots[t.findSlot(hash, hash)].number; number != 0 {
+			prefetch.Read(&t.sessions[number-1])
+		}
 	}
 }

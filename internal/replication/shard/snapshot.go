@@ -154,6 +154,12 @@ func (m *Manager) restoreReference(ctx context.Context, shard uint32, input io.R
 	return m.installDirectory(shard, fetchSuffix)
 }
 
+// IsSnapshotFile reports whether the file at name, relative to Config.Directory, belongs to a snapshot that is being received.
+func IsSnapshotFile(name string) bool {
+	directory, _, _ := strings.Cut(name, "/")
+	return strings.HasSuffix(directory, fetchSuffix) || strings.HasSuffix(directory, temporarySuffix)
+}
+
 // fetchTask builds the directory with fetchSuffix.
 type fetchTask struct {
 	manager   *Manager

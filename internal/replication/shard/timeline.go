@@ -100,6 +100,10 @@ func readTimeline(decoder *wire.Decoder) timeline {
 		mark = timeMark{mark.stampMs + decoder.ReadUvarint(), mark.timeMs + decoder.ReadUvarint()}
 		l.marks = append(l.marks, mark)
 	}
+	// A jump always leaves a mark.
+	if l.isEmpty() && l.lastJump != (timeJump{}) {
+		decoder.Fail()
+	}
 	return l
 }
 

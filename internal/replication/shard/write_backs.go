@@ -23,7 +23,12 @@ func (w *writeBacks) appendTo(buffer []byte) []byte {
 }
 
 func readWriteBacks(decoder *wire.Decoder) writeBacks {
-	return writeBacks{deleteGeneration: decoder.ReadUvarint(), depths: decoder.ReadDepthMarks(nil)}
+	w := writeBacks{deleteGeneration: decoder.ReadUvarint(), depths: decoder.ReadDepthMarks(nil)}
+	if w.isEmpty() {
+		// Like state.encode, this drops marks that imply nothing.
+		return writeBacks{}
+	}
+	return w
 }
 
 // copyDepths returns the history of a replica that opens at generation.

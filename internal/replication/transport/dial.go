@@ -142,6 +142,9 @@ func (l *link) runAttempt(ctx context.Context, handshakeCount *atomic.Int32, res
 		opened, err = openSession(handshakeContext, l, connection)
 		l.meter.handshakeConnection.CompareAndSwap(connection, nil)
 		handshakeCount.Add(-1)
+		if err != nil && ctx.Err() == nil {
+			rpc.RejectSocket(connection.address, connection.socket)
+		}
 		cancel()
 	}
 	select {
@@ -157,7 +160,8 @@ func (l *link) runAttempt(ctx context.Context, handshakeCount *atomic.Int32, res
 // redials it, so its backoff plays no part.
 type peerConnection struct {
 	*grpc.ClientConn
-	socket net.Conn
+	address string
+	socket  net.Conn
 }
 
 // dialPeer connects before it creates the channel, which keeps the system call's
@@ -184,7 +188,7 @@ func (t *GRPC) dialPeer(ctx context.Context, to NodeID) (*peerConnection, error)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	return &peerConnection{ClientConn: channel, socket: socket}, nil
+	return &peerConnection{ClientConn: channel, address: address, socket: socket}, nil
 }
 
 // closeSocket closes the socket first, since gRPC waits seconds for a blocked writer.

@@ -25,7 +25,7 @@ type Config struct {
 	NodeID NodeID
 	// ClusterID must be equal at both ends of a connection.
 	ClusterID string
-	// Resolve returns a node's host:port. It is called for each connection attempt.
+	// Resolve returns a node's host:port. It is called for each connection attempt, and periodically: a connection to a former address is replaced.
 	Resolve func(NodeID) (address string, ok bool)
 	// DialOptions, such as credentials, follow rpc.NewDialOptions.
 	DialOptions []grpc.DialOption

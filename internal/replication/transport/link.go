@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"syscall"
@@ -231,6 +232,11 @@ func (s *supervisor) watchSession() bool {
 		}
 		if s.stopIfIdle(ticksPerWake, config.IdleTimeout) {
 			return false
+		}
+		// A peer that only this connection reaches could lead shards that no client reaches.
+		if address, found := config.Resolve(s.peerID); found && address != session.connection.address {
+			s.dropSession(fmt.Errorf("the peer's address has changed from %s to %s", session.connection.address, address))
+			return true
 		}
 		timeoutTicks, waiting := session.checkProgress()
 		isDelivering := s.isDeliveringBulk()

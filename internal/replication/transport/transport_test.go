@@ -61,6 +61,31 @@ func TestMessagesAreBatchedAndOrdered(t *testing.T) {
 	})
 }
 
+func TestConnectionToFormerAddressIsReplaced(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var address atomic.Value
+		address.Store("2")
+		network := newFakeNetwork(t)
+		sender := network.startNode(1, func(config *Config) {
+			config.Resolve = func(NodeID) (string, bool) { return address.Load().(string), true }
+		})
+		receiver := network.startNode(2)
+		var counter uint64
+		sendSequence(sender, Control, &counter, time.Second)
+		requireLatestReceivedInOrder(t, receiver, counter)
+
+		address.Store("9")
+		sendSequence(sender, Control, &counter, 2*time.Second)
+		messageCount := len(receiver.getMessages())
+		sendSequence(sender, Control, &counter, time.Second)
+		require.Len(t, receiver.getMessages(), messageCount)
+
+		address.Store("2")
+		sendSequence(sender, Control, &counter, time.Second)
+		requireLatestReceivedInOrder(t, receiver, counter)
+	})
+}
+
 func TestScenarioOversizedMessage(t *testing.T) {
 	runWithPair(t, func(t *testing.T, _ *fakeNetwork, sender, receiver *testNode) {
 		data := make([]byte, MaxMessageBytes+1)

@@ -27,6 +27,8 @@ type Authenticator struct {
 	CheckTokenState func() error
 	// CheckHeaders, unless nil, can refuse a gRPC call before its credential is examined.
 	CheckHeaders tap.ServerInHandle
+	// OnRefusal, unless nil, gets the error of each request whose credential is not accepted.
+	OnRefusal func(error)
 }
 
 var (
@@ -73,6 +75,12 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 	}
 	firstCheck := time.AfterFunc(revocationInterval, checkToken)
 	return ctx, func() { firstCheck.Stop(); cancel(nil) }, nil
+}
+
+func (a *Authenticator) reportRefusal(err error) {
+	if a.OnRefusal != nil {
+		a.OnRefusal(err)
+	}
 }
 
 func (a *Authenticator) checkTokenState() error {

@@ -71,6 +71,8 @@ func (a *Authenticator) checkHeaders(ctx context.Context, info *tap.Info) (conte
 	_, cancel, err := a.authenticateMethod(ctx, info.FullMethodName)
 	if err == nil {
 		cancel()
+	} else {
+		a.reportRefusal(err)
 	}
 	return ctx, err
 }

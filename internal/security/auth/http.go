@@ -16,6 +16,7 @@ func (a *Authenticator) Authenticate(rights Rights, next http.Handler) http.Hand
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		ctx, cancel, err := a.authenticate(request.Context(), request.Header.Get("Authorization"), request.TLS)
 		if err != nil {
+			a.reportRefusal(err)
 			if errors.Is(err, apierror.Unauthenticated) {
 				response.Header().Set("WWW-Authenticate", "Bearer")
 			}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -16,6 +17,15 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/trust"
+)
+
+// Files names a CA file, a certificate and its key.
+type Files = trust.Files
+
+// ErrNotYetValid and ErrExpired mean that a node's certificate has no defect but its validity period, or that of its CA.
+var (
+	ErrNotYetValid = errors.New("the certificate or its CA is not yet valid, so the clock may be wrong")
+	ErrExpired     = errors.New("the certificate or its CA has expired, unless the clock is wrong")
 )
 
 // Node holds a node's TLS material. New handshakes use what Reload last loaded.
@@ -53,7 +63,7 @@ func (n *Node) Reload() error {
 	n.mutex.Lock()
 	maps.Copy(n.trusted.Revoked, loaded.Revoked)
 	n.mutex.Unlock()
-	pair, err := n.files.loadPair()
+	pair, err := n.files.LoadPair()
 	if err != nil {
 		return err
 	}
@@ -104,6 +114,9 @@ func verifyNodeCertificate(pair tls.Certificate, trusted *trust.Store, host stri
 		}
 		options.Intermediates.AddCert(intermediate)
 	}
+	if err := checkValidityPeriod(pair.Leaf, options, trusted); err != nil {
+		return time.Time{}, err
+	}
 	// A node is both a server and a client of its peers, and Verify accepts any one of several usages.
 	var chains [][]*x509.Certificate
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
@@ -118,6 +131,24 @@ func verifyNodeCertificate(pair tls.Certificate, trusted *trust.Store, host stri
 		}
 	}
 	return slices.MinFunc(chains[0], func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) }).NotAfter, nil
+}
+
+// checkValidityPeriod fails if leaf is valid at some time, but not now.
+func checkValidityPeriod(leaf *x509.Certificate, options x509.VerifyOptions, trusted *trust.Store) error {
+	if _, err := leaf.Verify(options); err == nil {
+		return nil
+	}
+	for _, link := range append([]*x509.Certificate{leaf}, trusted.Authorities...) {
+		for _, options.CurrentTime = range []time.Time{link.NotBefore, link.NotAfter} {
+			if _, err := leaf.Verify(options); err != nil {
+				continue
+			} else if now := time.Now(); now.Before(options.CurrentTime) {
+				return fmt.Errorf("%w: it is %s, expected %s", ErrNotYetValid, now.UTC().Format(time.RFC3339), options.CurrentTime.Format(time.RFC3339))
+			}
+			return ErrExpired
+		}
+	}
+	return nil
 }
 
 func checkNodeRole(certificate *x509.Certificate) error {

@@ -47,3 +47,23 @@ func TestReloadRefusesTruncatedSecondAuthority(t *testing.T) {
 		require.ErrorContains(t, node.Reload(), "only 1 of 2", "%d bytes", length)
 	}
 }
+
+func TestLoadTellsAWrongTimeFromOtherDefects(t *testing.T) {
+	current, future, past := validity{time.Hour, time.Hour}, validity{-time.Minute, time.Hour}, validity{time.Hour, -time.Minute}
+	for _, c := range []struct {
+		authority, leaf validity
+		expected        error
+	}{{current, future, ErrNotYetValid}, {future, current, ErrNotYetValid}, {future, future, ErrNotYetValid}, {current, past, ErrExpired}, {past, current, ErrExpired}} {
+		directory := t.TempDir()
+		require.NoError(t, createAuthority(directory, c.authority))
+		require.NoError(t, createLeaf(directory, "node", RoleNode, []string{"localhost"}, c.leaf))
+		var files Files
+		files.Authority, _ = GetPaths(directory, AuthorityName)
+		files.Certificate, files.Key = GetPaths(directory, "node")
+		_, err := LoadNode(files, "localhost")
+		require.ErrorIs(t, err, c.expected)
+		_, err = LoadNode(files, "other.example.com")
+		require.Error(t, err)
+		require.NotErrorIs(t, err, c.expected)
+	}
+}

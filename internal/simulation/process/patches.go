@@ -82,6 +82,10 @@ var RuntimePatches = []overlay.Patch{
 	insertAfter("crypto/tls/cache.go", "func (wcc *weakCertCache) newCert(der []byte) (*x509.Certificate, error) {",
 		"if wcc != nil { return x509.ParseCertificate(der) }"),
 
+	// The ID of a group member has both values, so their lengths would decide the sizes of messages.
+	replaceText("os/exec.go", "return syscall.Getpid()", "return 12345"),
+	replaceText("os/sys.go", "return hostname()", `return "simulation", nil`),
+
 	// All keys that are addresses collide, so their order is that of their insertion, as for the children of a context.
 	replaceMapHashes("map.go"), replaceMapHashes("table.go"), replaceMapHashes("runtime.go"), replaceMapHashes("runtime_fast64.go"),
 	replaceText("internal/runtime/maps/table.go", "const maxTableCapacity = 1024", `const maxTableCapacity = 8192

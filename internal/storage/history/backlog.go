@@ -29,19 +29,32 @@ func getSlowedRate(ownBytes, totalBytes, limitBytes int64) float64 {
 	return max(nodeRate*float64(ownBytes)/float64(totalBytes), minSlowedBytesPerSecond)
 }
 
-// GetWriteRateLimit returns the bytes of writes per second that the store's leader should admit. It is infinite
-// unless flushes or merges are behind. It does not block.
-func (s *Store) GetWriteRateLimit() float64 {
+// GetMergeRateLimit returns the bytes of writes per second that the store's merges sustain. It is infinite unless they are behind.
+// It does not block.
+func (s *Store) GetMergeRateLimit() float64 {
+	e := s.environment
+	return e.mergeRate.getRateLimit(s.mergeBacklogBytes.Load(), e.mergeBacklogBytes.Load(), e.policy.maxMergeBacklogBytes, e.storeCount.Load())
+}
+
+// GetFlushRateLimit is GetMergeRateLimit for flushes.
+func (s *Store) GetFlushRateLimit() float64 {
 	e, activeBytes := s.environment, s.view.Load().active.getMemoryBytes()
 	return min(
-		getSlowedRate(s.mergeBacklogBytes.Load(), e.mergeBacklogBytes.Load(), e.policy.maxMergeBacklogBytes),
 		getSlowedRate(activeBytes, e.unflushedBytes.Load(), e.config.UnflushedBytes*3/2),
 		getSlowedRate(activeBytes, activeBytes, e.policy.maxMemtableBytes*3/2),
 	)
 }
 
+// GetMergeBacklogBytes returns the size of all stores' overdue segments. It does not block.
+func (e *Environment) GetMergeBacklogBytes() int64 { return e.mergeBacklogBytes.Load() }
+
+// areFlushesBehind reports whether optional work should leave the disk and the processors to the flushes, for which writes will wait.
+func (e *Environment) areFlushesBehind() bool {
+	return e.sealedBytes.Load() > e.config.UnflushedBytes/4
+}
+
 // throttleWriter bounds the memory of a replica whose flushes are slower than its leader's. It waits for this
-// store's running flush at twice the limits of GetWriteRateLimit.
+// store's running flush at twice the limits of GetFlushRateLimit.
 func (s *Store) throttleWriter() {
 	if s.runningFlushCount.Load() == 0 {
 		return
@@ -54,7 +67,8 @@ func (s *Store) throttleWriter() {
 
 func (s *Store) listMergeableFiles() []*segmentFile {
 	horizonMs, _ := s.getStoredRetention()
-	return s.view.Load().listMergeableFiles(&s.environment.policy, horizonMs)
+	current := s.view.Load()
+	return current.listMergeableFiles(&s.environment.policy, s.estimateRetentionMs(current, horizonMs))
 }
 
 // hasUrgentMerges reports whether the store's merges must not wait for other work.

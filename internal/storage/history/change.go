@@ -35,6 +35,11 @@ func makeValueRef(value tree.Value) valueRef {
 
 func (r valueRef) isPresent() bool { return r.locator != 0 }
 
+// mayEqual is false if the values differ, and true if only their bytes can tell.
+func (r valueRef) mayEqual(other valueRef) bool {
+	return r.size == other.size && r.fingerprint == other.fingerprint && r.isPresent() == other.isPresent()
+}
+
 // transition is a key's state at both ends of a range of history. The two may hold equal values.
 type transition struct {
 	before, after valueRef

@@ -3,6 +3,7 @@ package history
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"strconv"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
@@ -14,6 +15,7 @@ type ChangesID [sha256.Size]byte
 // identifyChanges hashes everything that encodeChanges reads, with the address of each value in place of its bytes.
 func (b *pageBuilder) identifyChanges() ChangesID {
 	description, hasRunValues := binary.AppendUvarint(b.values.data[:0], b.reader.store.id), false
+	description = strconv.AppendBool(description, b.mayBuildBundle())
 	for index := range b.changes {
 		selected := &b.changes[index]
 		description = wire.AppendChangeHeader(description, selected.getKind(), selected.depth, selected.key)

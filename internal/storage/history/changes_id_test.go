@@ -33,3 +33,20 @@ func TestPagesWithOneIdentityHaveEqualChanges(t *testing.T) {
 	}
 	require.Greater(t, repeatCount, 1000)
 }
+
+func TestDiffsOfASmallTreeShareAllButTheirEdges(t *testing.T) {
+	t.Parallel()
+	const keyCount = 300
+	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, defaultPolicy), testDirectory, keyCount)
+	w.isUniform = true
+	w.loadKeys()
+	for range 6 {
+		w.write(20 * writesPerRoot)
+		w.flush()
+	}
+	w.write(32 * writesPerRoot)
+	w.sumPages(DiffRequest{From: new(w.getRoot(140)), To: w.getRoot(0)})
+	page := w.sumPages(DiffRequest{From: new(w.getRoot(145)), To: w.getRoot(0)})
+	require.Zero(t, page.NodesRead)
+	require.LessOrEqual(t, page.ChangeEntriesRead, 2*keyCount)
+}

@@ -1,13 +1,11 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
-	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
 // Compaction rewrites the segment files up to a checkpoint, the new base, with only the records that its
@@ -47,7 +45,8 @@ func (s *Store) findDueBase(current *view) *segmentFile {
 	switch {
 	case mergedNumber == 0:
 		liveBytes += base.End.LiveBytes
-	case len(files)-current.findFileIndex(current.baseNumber+1) >= limits.maxMergedFiles:
+	case len(files)-current.findFileIndex(current.baseNumber+1) >= limits.maxMergedFiles,
+		base.End.ClockMs < horizonMs && s.getErasureCycles().hasBoundary(current.getBoundary(current.baseNumber).ClockMs, base.End.ClockMs):
 		return base
 	case isDiskLow:
 		liveBytes *= 2
@@ -85,12 +84,6 @@ func (s *Store) compactFiles(files []*segmentFile, isErasure bool) error {
 // nodeWindowFactor enlarges the windows that list no values. A leaf stands for that many of them.
 const nodeWindowFactor = 16
 
-// liveRecord is a value or a node that compaction must keep.
-type liveRecord struct {
-	locator tree.Locator
-	size    uint32
-}
-
 // compactWindow replaces runs of consecutive files by files with only their live records. It leaves
 // large files that are mostly live as they are.
 func (s *Store) compactWindow(files []*segmentFile, base *segmentFile, isErasure bool) error {
@@ -108,7 +101,7 @@ func (s *Store) compactWindow(files []*segmentFile, base *segmentFile, isErasure
 			for ; endIndex < len(records) && records[endIndex].locator < makeLocator(file.End.Number+1, 0); endIndex++ {
 				liveBytes += uint64(records[endIndex].size)
 			}
-			isDense := liveBytes >= targetBytes/4 && liveBytes >= file.PayloadBytes/4*3 && (!isErasure || !file.mayHaveValues())
+			isDense := s.isDenseFile(file, liveBytes, &base.End) && (!isErasure || !file.mayHaveValues())
 			if isDense && fileCount > 0 {
 				break
 			}
@@ -118,6 +111,8 @@ func (s *Store) compactWindow(files []*segmentFile, base *segmentFile, isErasure
 				break
 			}
 		}
+		// A single file between two dense ones has nothing to be combined with.
+		isKept = isKept || fileCount == 1 && files[0].Version == runFormatVersion && groupBytes >= files[0].PayloadBytes
 		if !isKept {
 			if err := s.replaceFiles(r, files[:fileCount], records[:recordCount], base.End.Number); err != nil {
 				return err
@@ -128,60 +123,18 @@ func (s *Store) compactWindow(files []*segmentFile, base *segmentFile, isErasure
 	return nil
 }
 
-// liveRecordCollector gathers the records of a tree that lie in [start, end).
-type liveRecordCollector struct {
-	reader     *reader
-	start, end tree.Locator
-	records    []liveRecord
-}
+// maxNodeFileCount bounds the small files that compaction keeps.
+const maxNodeFileCount = 16
 
-func (c *liveRecordCollector) add(locator tree.Locator, size uint32) {
-	if locator >= c.start && locator < c.end && size > 0 {
-		c.records = append(c.records, liveRecord{locator, size})
+// isDenseFile reports whether a file is not worth a copy of its liveBytes. Nodes take little of a disk, so they may waste more.
+func (s *Store) isDenseFile(file *segmentFile, liveBytes uint64, base *boundary) bool {
+	limits := &s.environment.policy
+	minBytes := limits.compactedFileBytes / 4
+	if file.mayHaveValues() || s.environment.config.IsDiskLow() {
+		return liveBytes >= minBytes && liveBytes >= file.PayloadBytes/4*3
 	}
-}
-
-func (c *liveRecordCollector) ReadNode(ref tree.Ref) (*tree.Node, error) {
-	if c.reader.store.isClosed.Load() {
-		return nil, ErrClosed
-	}
-	return readVerifiedNode(c, ref)
-}
-
-// ReadRecord sees each node's own record, and its base if it is a delta.
-func (c *liveRecordCollector) ReadRecord(locator tree.Locator) ([]byte, error) {
-	record, err := c.reader.ReadRecord(locator)
-	c.add(locator, uint32(nodeHeaderBytes+len(record)))
-	return record, err
-}
-
-// visitNode decodes a leaf only for its values, which runs make unnecessary.
-func (c *liveRecordCollector) visitNode(ref tree.Ref) (descend bool, err error) {
-	// A node is stored after everything that it refers to.
-	if ref.Locator < c.start || len(c.reader.view.runs) == 0 {
-		return ref.Locator >= c.start, nil
-	}
-	isLeaf, base, err := tree.InspectRecord(c, ref.Locator)
-	if isLeaf && base >= c.start && base < c.end {
-		_, err = c.ReadRecord(base)
-	}
-	return !isLeaf, err
-}
-
-// collectLiveRecords returns what base refers to in a range of segments, in locator order.
-func collectLiveRecords(r *reader, base *segmentFile, firstNumber, lastNumber uint32) ([]liveRecord, error) {
-	collector := liveRecordCollector{reader: r, start: makeLocator(firstNumber, 0), end: makeLocator(lastNumber+1, 0)}
-	visitor := tree.Visitor{Node: collector.visitNode}
-	if len(r.view.runs) == 0 {
-		visitor.Value = func(_ []byte, value tree.Value) error {
-			collector.add(value.Locator, value.Size)
-			return nil
-		}
-	}
-	err := tree.Walk(&collector, base.End.getTreeRef(), visitor)
-	slices.SortFunc(collector.records, func(a, b liveRecord) int { return cmp.Compare(a.locator, b.locator) })
-	// Several deltas may have the same base.
-	return slices.Compact(collector.records), classifyTreeError(err)
+	minBytes = min(minBytes, max(uint64(limits.minNodeFileBytes), nodeBytesPerKey*base.KeyCount/maxNodeFileCount))
+	return liveBytes >= minBytes && liveBytes >= file.PayloadBytes/2
 }
 
 // replaceFiles writes records into one file that supersedes inputs. That file also records the new
@@ -192,9 +145,10 @@ func (s *Store) replaceFiles(r *reader, inputs []*segmentFile, records []liveRec
 	for _, input := range inputs {
 		description.Generation = max(description.Generation, input.Generation+1)
 	}
-	output, err := s.createFile(description, func(writer *segment.Writer, description *metadata) error {
+	output, err := s.createFile(description, ExpiryCategory, func(writer *segment.Writer, description *metadata) error {
+		scanner := recordScanner{view: r.view}
 		for _, record := range records {
-			data, err := r.readTemporary(record.locator, int(record.size))
+			data, err := scanner.readTemporary(record.locator, int(record.size))
 			if err != nil {
 				return err
 			}

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
@@ -23,6 +25,8 @@ const (
 	minScanKeys = 768
 	// A live key takes about as long in a tree as deletedKeysPerLiveKey in runs.
 	deletedKeysPerLiveKey = 4
+	// minBundleBytes is the size of a page from which it repays a copy of the symbol table.
+	minBundleBytes = 32 << 10
 	// maxChangeOverheadBytes bounds the tag and the three lengths of a packed change.
 	maxChangeOverheadBytes = 9
 )
@@ -48,6 +52,10 @@ type DiffRequest struct {
 	MaxBytes, MaxChanges int
 	// Allocate, if set, may be called on the calling goroutine for an empty slice to build Changes in.
 	Allocate func(byteCount int) []byte
+	// MayBeSplit says that other replicas may read the next pages, so that this one reads nothing ahead.
+	MayBeSplit bool
+	// AcceptsBundle allows DiffPage.IsBundle. A symbol table has fragments of the values of all keys, so it is ignored with Prefixes.
+	AcceptsBundle bool
 	// HasChanges, if set, receives an identity of the page's Changes before their values are read. Pages with the same
 	// one have the same Changes, whatever their roots. If it returns true, the page is returned without them.
 	HasChanges func(ChangesID) bool
@@ -58,8 +66,9 @@ type DiffRequest struct {
 
 // DiffPage is one page of a diff. It may be empty and not Done, with LastKey advanced.
 type DiffPage struct {
-	// Changes is packed by wire.AppendChange, in key order.
+	// Changes is packed by wire.AppendChange, in key order. With IsBundle, it is the symbolcode bundle of that.
 	Changes     []byte
+	IsBundle    bool
 	ChangeCount int
 	// LastKey is the last key that the page covers; it is AfterKey if the page examined none. It
 	// reaches the client, so any other value matches the request's prefixes.
@@ -110,14 +119,16 @@ type pageBuilder struct {
 	request DiffRequest
 	plan    plan
 	values  valueBatch
+	bundler symbolcode.Bundler
 
-	changes        []change
-	keys           []byte // backs the keys of changes, and lastKey
-	bounds         []byte // backs the key ranges
-	lastKey        []byte
-	pageBytes      int
-	unchangedCount int
-	comparedBytes  int
+	changes         []change
+	keys            []byte // backs the keys of changes, and lastKey
+	bounds          []byte // backs the key ranges
+	lastKey         []byte
+	pageBytes       int
+	unchangedCount  int
+	comparedBytes   int
+	possibleReverts []possibleRevert
 	// snapshotRoot is set while a snapshot reads runs and could continue in a tree.
 	snapshotRoot *locatedRoot
 }
@@ -129,6 +140,7 @@ func (b *pageBuilder) release() {
 	b.values.reset()
 	b.reader, b.request, b.lastKey, b.pageBytes, b.unchangedCount, b.comparedBytes = nil, DiffRequest{}, nil, 0, 0, 0
 	b.changes, b.keys, b.bounds, b.snapshotRoot = b.changes[:0], b.keys[:0], b.bounds[:0], nil
+	b.possibleReverts, b.plan.plansKeys, b.plan.plansValues = b.possibleReverts[:0], false, false
 	pageBuilderPool.Put(b)
 }
 
@@ -140,13 +152,17 @@ func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 	if !request.OldValues {
 		r.blocks.Shared = r.store.environment.blocks
 	}
+	b.plan.plansKeys, b.plan.plansValues = request.MayBeSplit && len(request.EndKey) > 0, request.MayBeSplit
 	page.FromSupersededClockMs, err = b.addSources()
 	if err != nil {
 		return page, err
 	}
 	done, err := b.selectChanges()
+	if err == nil {
+		err = b.dropReverts()
+	}
 	if err == nil && (request.HasChanges == nil || !request.HasChanges(b.identifyChanges())) {
-		page.Changes, err = b.encodeChanges()
+		page.Changes, page.IsBundle, err = b.encodeChanges()
 	}
 	if err != nil {
 		return page, err
@@ -157,6 +173,14 @@ func buildPage(r *reader, request DiffRequest) (page DiffPage, err error) {
 	return page, nil
 }
 
+// plansReads is true for a split diff of runs, and for the old values of a recent diff, which are each in another block.
+func (b *pageBuilder) plansReads() bool {
+	if b.plan.hasRuns {
+		return b.plan.plansValues
+	}
+	return b.request.OldValues
+}
+
 func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	to, err := b.reader.locateRoot(b.request.To)
 	if err != nil {
@@ -165,6 +189,11 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	if b.request.From == nil {
 		if !b.request.avoidsTree && b.reader.view.canReadSnapshotFromTree(to) {
 			b.snapshotRoot = new(to)
+		}
+		if prefixes := b.request.Prefixes; len(prefixes) > 0 {
+			first, _ := b.makeKeyRange(prefixes[0])
+			last, _ := b.makeKeyRange(prefixes[len(prefixes)-1])
+			b.plan.snapshotRange = &tree.Range{Start: first.Start, End: last.End}
 		}
 		return 0, b.plan.addSnapshot(b.reader, to)
 	}
@@ -179,7 +208,7 @@ func (b *pageBuilder) addSources() (fromSupersededMs uint64, err error) {
 	case from.root.Hash == to.root.Hash:
 		return from.supersededMs, nil
 	}
-	return from.supersededMs, b.plan.addDiff(b.reader, from, to)
+	return from.supersededMs, b.plan.addDiff(b.reader, from, to, true)
 }
 
 // makeKeyRange returns the keys that have prefix, follow AfterKey and do not follow EndKey.
@@ -262,14 +291,17 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 	}
 	if len(b.changes)+b.unchangedCount == minScanKeys {
 		b.reader.startScan()
+		b.reader.runUsage.IsScan = !b.plan.plansValues
 	}
 	next, err := b.plan.next(&b.keys)
 	if err != nil {
 		return false, err
 	}
-	isOmitted := next.isPlaceholder
+	isOmitted, isDeferred, values := next.isPlaceholder, false, next.transition
 	if !b.request.IncludesRevertedKeys || b.request.From == nil {
-		isOmitted, err = b.compareValues(next.key, next.before, next.after)
+		if isDeferred = b.canDeferComparison(&next); !isDeferred {
+			isOmitted, err = b.compareValues(next.key, next.before, next.after)
+		}
 	}
 	if err != nil {
 		return false, err
@@ -288,6 +320,9 @@ func (b *pageBuilder) examineNextKey() (isFull bool, err error) {
 		if len(b.changes) > 0 && (pageBytes > b.request.MaxBytes || len(b.changes) >= b.request.MaxChanges) {
 			return true, nil
 		}
+		if isDeferred {
+			b.deferComparison(len(b.changes), values)
+		}
 		b.changes, b.pageBytes = append(b.changes, next), pageBytes
 	}
 	b.lastKey = next.key
@@ -299,7 +334,7 @@ func (b *pageBuilder) compareValues(key []byte, first, second valueRef) (isEqual
 	if first == second {
 		return true, nil
 	}
-	if first.size != second.size || first.fingerprint != second.fingerprint || first.isPresent() != second.isPresent() {
+	if !first.mayEqual(second) {
 		return false, nil
 	}
 	defer b.values.clearValues()
@@ -315,17 +350,29 @@ func (b *pageBuilder) compareValues(key []byte, first, second valueRef) (isEqual
 	return err == nil && bytes.Equal(data[:first.size], data[first.size:]), err
 }
 
-func (b *pageBuilder) encodeChanges() ([]byte, error) {
-	if len(b.changes) == 0 {
-		return nil, nil
-	}
-	// The values are read straight into the page.
-	values, scratch := &b.values, b.values.data
-	defer func() { values.data = scratch }()
+func (b *pageBuilder) mayBuildBundle() bool {
+	return b.request.AcceptsBundle && len(b.request.Prefixes) == 0 && b.pageBytes >= failpoint.SelectLimit(minBundleBytes, 0)
+}
+
+func (b *pageBuilder) allocatePage(byteCount int) []byte {
 	if b.request.Allocate != nil {
-		values.data = b.request.Allocate(b.pageBytes)
+		return b.request.Allocate(byteCount)
+	}
+	return make([]byte, 0, byteCount)
+}
+
+func (b *pageBuilder) encodeChanges() (changes []byte, isBundle bool, err error) {
+	if len(b.changes) == 0 {
+		return nil, false, nil
+	}
+	values := &b.values
+	values.plansReads = b.plansReads()
+	if values.keepsCodes = b.mayBuildBundle(); values.keepsCodes {
+		values.data = slices.Grow(values.data, b.pageBytes)
 	} else {
-		values.data = make([]byte, 0, b.pageBytes)
+		// The values are read straight into the page.
+		defer func(scratch []byte) { values.data = scratch }(values.data)
+		values.data = b.allocatePage(b.pageBytes)
 	}
 	for index := range b.changes {
 		selected := &b.changes[index]
@@ -333,9 +380,20 @@ func (b *pageBuilder) encodeChanges() ([]byte, error) {
 		values.addWithLength(b.reader, selected.key, selected.after)
 		values.addWithLength(b.reader, selected.key, selected.before)
 	}
-	// A scan has the kernel read ahead. A diff without runs is recent, and so is probably in the page cache.
-	if b.plan.hasRuns && !b.reader.runUsage.IsScan {
+	// A scan has the kernel read ahead. A diff without runs is recent, so its new values are probably in the page cache.
+	if b.plan.hasRuns && b.reader.blocks.PrefetchReadCount == 0 || !b.plan.hasRuns && b.request.OldValues {
 		values.prefetchValues(b.reader)
 	}
-	return values.read(b.reader)
+	changes, err = values.read(b.reader)
+	switch {
+	case err != nil || !values.keepsCodes:
+		return changes, false, err
+	case !values.hasCodes():
+		return append(b.allocatePage(len(changes)), changes...), false, nil
+	}
+	changes, err = b.bundler.BuildBundle(changes, values.extents, b.allocatePage)
+	if err != nil {
+		return nil, false, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return changes, true, nil
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
@@ -25,10 +27,10 @@ type pendingFile struct {
 	writer *segment.Writer
 }
 
-func (s *Store) createPendingFile(name string) (*pendingFile, error) {
+func (s *Store) createPendingFile(name string, category vfs.DiskWriteCategory) (*pendingFile, error) {
 	filesystem := s.environment.config.FS
 	path := filesystem.PathJoin(s.directory, name)
-	handle, err := s.environment.createWritebackFile(path + temporarySuffix)
+	handle, err := s.environment.createWritebackFile(path+temporarySuffix, category)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +51,7 @@ func (f *pendingFile) commit(encodedMetadata []byte) (file *segment.File, fileBy
 	if err != nil {
 		return nil, 0, errors.Join(err, filesystem.Remove(f.path+temporarySuffix))
 	}
-	if err := fsync.SyncDirectory(filesystem, f.store.directory); err != nil {
+	if err := environment.diskQueue.runOperation(func() error { return fsync.SyncDirectory(filesystem, f.store.directory) }); err != nil {
 		// A later compaction may group its inputs differently, and must not overlap this file.
 		return nil, 0, errors.Join(err, filesystem.Remove(f.path))
 	}
@@ -58,8 +60,8 @@ func (f *pendingFile) commit(encodedMetadata []byte) (file *segment.File, fileBy
 }
 
 // createFile durably adds a segment file. write supplies the contents and completes description.
-func (s *Store) createFile(description metadata, write func(*segment.Writer, *metadata) error) (*segmentFile, error) {
-	output, err := s.createPendingFile(description.getFileName())
+func (s *Store) createFile(description metadata, category vfs.DiskWriteCategory, write func(*segment.Writer, *metadata) error) (*segmentFile, error) {
+	output, err := s.createPendingFile(description.getFileName(), category)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +79,7 @@ func (s *Store) createFile(description metadata, write func(*segment.Writer, *me
 func (s *Store) deleteFiles(files []*segment.File) (err error) {
 	for _, file := range files {
 		file.Close()
-		err = errors.Join(err, s.environment.config.FS.Remove(file.GetPath()))
+		err = errors.Join(err, s.environment.diskQueue.runOperation(func() error { return s.environment.config.FS.Remove(file.GetPath()) }))
 	}
 	return err
 }

@@ -56,10 +56,14 @@ type Config struct {
 	// JitterSeed determines the random factors of the flush thresholds. Nodes use different seeds, so
 	// that the replicas of a shard do not flush together.
 	JitterSeed uint64
+	// GetRetention returns the retention period, or 0 if it is unknown, which is the default. It only guides the merges.
+	GetRetention func() time.Duration
 	// IsDiskLow makes expiry free smaller amounts of garbage. Default: false.
 	IsDiskLow func() bool
 	// GetWritableBytes returns how much of a disk's free space may be used before the node refuses writes. Default: all of it.
 	GetWritableBytes func(vfs.DiskUsage) uint64
+	// GetReserveBytes returns the space beyond the free one that FS has for files of ExpiryCategory. Default: none.
+	GetReserveBytes func() uint64
 	// Yield is called by merges after every few milliseconds of work, and may delay them. Default: no delay.
 	Yield func(ctx context.Context, worked time.Duration)
 	// Logger receives background failures. Default: discard.
@@ -75,6 +79,7 @@ type Environment struct {
 	blocks *blockCache
 
 	symbolTables symbolTables
+	mergeRate    mergeRateMeter
 
 	// sealedBytes is the size of the memtables whose flush is waiting or running.
 	sealedBytes atomic.Int64
@@ -83,7 +88,8 @@ type Environment struct {
 	flushTurn                                                         chan struct{}
 	nextFlushAt                                                       time.Time // belongs to the holder of flushTurn
 	flushSlots, compactionSlots, backlogSlots, readSlots, replaySlots chan struct{}
-	encodingSlots, writebackSlots                                     chan struct{}
+	encodingSlots                                                     chan struct{}
+	diskQueue                                                         *diskQueue
 	footerTicker                                                      *time.Ticker
 	stop                                                              chan struct{}
 	maintenance                                                       sync.WaitGroup
@@ -106,16 +112,17 @@ type Environment struct {
 	lastStoreID uint64
 }
 
-// cacheKey names a stored record, the fences of a run, a merged block by its segment, first ordinal and size, or
-// the tree diff of two checkpoints.
+// cacheKey names a stored record, the fences of a run, a merged block by its segment, first ordinal and size,
+// the changes from the start of a segment to a point, or a shared range by its segments and its index.
 // A storeID is never reused, so a closed store's entries are unreachable. They stay, within the
 // cache's budget, until they are evicted.
 type cacheKey struct {
-	storeID              uint64
-	locator              tree.Locator
-	mergedSetCount       int
-	lastCheckpointNumber uint32
-	runID                uint64
+	storeID            uint64
+	locator            tree.Locator
+	mergedSetCount     int
+	firstSegmentNumber uint32
+	isSharedRange      bool
+	runID              uint64
 }
 
 // cacheEntry holds one of a tree node, a section of a segment's index, a merged block and the fences of a run.
@@ -164,8 +171,14 @@ func newEnvironment(config Config, limits policy) *Environment {
 	config.TreeBytes = failpoint.SelectLimit(config.TreeBytes, 16<<10<<(config.JitterSeed%8))
 	config.UnflushedBytes = cmp.Or(config.UnflushedBytes, config.MemoryBytes/4)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.GetRetention == nil {
+		config.GetRetention = func() time.Duration { return 0 }
+	}
 	if config.IsDiskLow == nil {
 		config.IsDiskLow = func() bool { return false }
+	}
+	if config.GetReserveBytes == nil {
+		config.GetReserveBytes = func() uint64 { return 0 }
 	}
 	if config.GetWritableBytes == nil {
 		config.GetWritableBytes = func(usage vfs.DiskUsage) uint64 { return usage.AvailBytes }
@@ -181,7 +194,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		}),
 		blocks:          newBlockCache(config.MemoryBytes / 8),
 		flushTurn:       make(chan struct{}, 1),
-		writebackSlots:  make(chan struct{}, maxWritebackCount),
+		diskQueue:       newDiskQueue(),
 		encodingSlots:   make(chan struct{}, maxEncodingFlushes),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
@@ -209,6 +222,7 @@ func (e *Environment) runMaintenance() {
 			return
 		case now := <-ticker.C:
 			e.blocks.clearIfUnused()
+			e.mergeRate.finishInterval(e.policy.maintenanceInterval, e.mergeBacklogBytes.Load() > 0)
 			e.changesPerSecond.Store((e.changesPerSecond.Load() + int64(float64(e.changeCount.Swap(0))/e.policy.maintenanceInterval.Seconds())) / 2)
 			e.mutex.Lock()
 			for store := range e.stores {

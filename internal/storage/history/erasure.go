@@ -52,6 +52,18 @@ func (s *Store) AdvanceErasure(period time.Duration) {
 	state.requiredMs.Store(requiredMs)
 }
 
+// ScheduleErasures starts or continues the erasures that are due, since a short delay has no time for maintenanceInterval.
+func (e *Environment) ScheduleErasures() {
+	now := time.Now()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for store := range e.stores {
+		if store.isErasureDue() {
+			store.scheduleMaintenance(now)
+		}
+	}
+}
+
 // GetErasureAge returns for how long an erasure has been unfinished, or 0.
 func (s *Store) GetErasureAge() time.Duration {
 	if s.erasure.requiredMs.Load() <= s.erasure.erasedMs.Load() {
@@ -73,15 +85,10 @@ func (s *Store) NeedsErasureCheckpoint() bool {
 	return number > 0 && !s.HasPendingCheckpoint() && current.findCheckpointBefore(current.active.Number).Number < number
 }
 
-// isCheckpointDueForErasure keeps the checkpoints of a busy store closer than the lag of its erasure. One has then always
-// expired in time, and a snapshot of it replaces the history before it. Any other erasure copies each value three times.
-func (s *Store) isCheckpointDueForErasure() bool {
-	lagMs := float64(ErasureLagPeriods * s.erasure.periodMs.Load())
-	return lagMs > 0 && float64(s.active.ClockMs-s.view.Load().findCheckpointBefore(s.active.Number).ClockMs) >= lagMs*(1+s.checkpointJitter/2)/2
+// mayHaveValues is false for the output of a compaction of merged segments, and for a flush without changes.
+func (f *segmentFile) mayHaveValues() bool {
+	return f.Version != runFormatVersion && (f.Generation > 0 || f.ChangeCount > 0)
 }
-
-// mayHaveValues is false for the output of a compaction of merged segments.
-func (f *segmentFile) mayHaveValues() bool { return f.Version != runFormatVersion }
 
 // garbageExtent locates the roots that an erasure must drop, and the values that are left in merged segments.
 type garbageExtent struct {
@@ -91,6 +98,8 @@ type garbageExtent struct {
 	// that may have such a value. Both are 0 for none.
 	forwardNumber, mergedNumber uint32
 }
+
+func (g garbageExtent) hasRoots() bool { return g.undoRunCount > 0 || g.forwardNumber > 0 }
 
 // hasUnheldRoot reports whether a root that no hold covers was superseded before limitMs.
 func hasUnheldRoot(count int, getRoot func(int) (wire.Root, uint64, error), limitMs uint64, holds holdList) (bool, error) {
@@ -147,7 +156,7 @@ func (s *Store) runErasureStep(current *view) (hasWorked bool, err error) {
 	limitMs := min(max(s.erasure.requiredMs.Load(), s.erasure.targetMs), p.horizonMs)
 	r := s.acquireReader(current)
 	garbage, err := r.findGarbage(limitMs, p.holds)
-	if err == nil && garbage != (garbageExtent{}) && s.erasure.targetMs <= s.erasure.erasedMs.Load() {
+	if err == nil && garbage.hasRoots() && s.erasure.targetMs <= s.erasure.erasedMs.Load() {
 		limitMs = p.selectErasureTarget(limitMs)
 		s.erasure.targetMs = limitMs
 		garbage, err = r.findGarbage(limitMs, p.holds)

@@ -110,7 +110,8 @@ func TestErasureOfABusyStoreNeedsOnlySnapshots(t *testing.T) {
 	const retentionMs, periodMs = 20_000, 1000
 	limits := defaultPolicy
 	limits.maintenanceInterval, limits.maxMemtableRoots, limits.minGarbageBytes = time.Hour, 1<<20, 1<<30
-	w := newWorkload(t, newTestEnvironment(t, Config{FS: vfs.NewMem()}, limits), testDirectory, 5000)
+	config := Config{FS: vfs.NewMem(), GetRetention: func() time.Duration { return retentionMs * time.Millisecond }}
+	w := newWorkload(t, newTestEnvironment(t, config, limits), testDirectory, 5000)
 	w.isUniform = true
 	w.loadKeys()
 	for clockMs := uint64(0); clockMs < 10*retentionMs; {

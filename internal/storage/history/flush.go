@@ -60,24 +60,40 @@ func (s *Store) sealMemtable(state []byte) (number uint32, err error) {
 	if count := s.getStagedCount(); count > 0 {
 		return 0, fmt.Errorf("flush: expected no unpublished writes, actual %d", count)
 	}
+	isCheckpoint := false
+	if s.interval.segmentCount++; !s.isReplaying {
+		isCheckpoint = s.isCheckpointReady()
+	}
+	state = bytes.Clone(state)
+	// Nodes in a file without values outlast the merge or erasure of those, and need no copy then.
+	if isCheckpoint && len(s.active.sets) > 0 && !s.interval.checkpoint.isStarted && s.tree.DirtyBytes() >= s.environment.policy.minNodeFileBytes {
+		sealed := s.active
+		sealed.valueBytes = sealed.records.Len()
+		s.replaceMemtable(&sealed, state)
+	}
 	sealed := s.active
-	sealed.valueBytes, sealed.state = sealed.records.Len(), bytes.Clone(state)
-	s.interval.segmentCount++
-	if !s.isReplaying && s.isCheckpointReady() {
+	sealed.valueBytes = sealed.records.Len()
+	if isCheckpoint {
 		root, err := s.tree.Flush(nodeWriter{&sealed})
 		if err != nil {
 			s.err = classifyTreeError(err)
 			return 0, s.err
 		}
-		sealed.IsCheckpoint, sealed.RootLocator, s.interval = true, root.Locator, interval{startedAt: time.Now()}
+		sealed.IsCheckpoint, sealed.RootLocator, s.interval = true, root.Locator, interval{startedAt: time.Now(), startMs: sealed.ClockMs}
 		s.updatePendingCheckpoint()
 	}
+	s.replaceMemtable(&sealed, state)
+	s.reportTreeBytes()
+	return sealed.Number, nil
+}
+
+// replaceMemtable takes the active memtable in its final form, and starts the next. It requires s.mutex.
+func (s *Store) replaceMemtable(sealed *memtable, state []byte) {
+	sealed.state = state
 	s.environment.unflushedBytes.Add(sealed.getMemoryBytes() - s.active.getMemoryBytes())
 	s.clearReplayWork()
 	s.startMemtable(sealed.boundary)
-	s.updateView(func(next *view) { next.sealed, next.active = append(slices.Clip(next.sealed), &sealed), s.active })
-	s.reportTreeBytes()
-	return sealed.Number, nil
+	s.updateView(func(next *view) { next.sealed, next.active = append(slices.Clip(next.sealed), sealed), s.active })
 }
 
 func (s *Store) startMemtable(previous boundary) {
@@ -99,7 +115,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 	defer func() { <-environment.flushSlots }()
 	for number := s.view.Load().getDurableNumber() + 1; number <= lastNumber; number++ {
 		table := s.view.Load().getMemtable(number)
-		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, func(writer *segment.Writer, description *metadata) error {
+		file, err := s.createFile(metadata{Version: formatVersion, FirstNumber: number, End: table.boundary}, RequiredCategory, func(writer *segment.Writer, description *metadata) error {
 			environment.encodingSlots <- struct{}{}
 			defer func() { <-environment.encodingSlots }()
 			writer.SetSymbolTable(s.selectSymbolTable(table))
@@ -108,12 +124,16 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 		if err != nil {
 			return fmt.Errorf("flush segment %d: %w", number, err)
 		}
-		// Live diffs need only the values of the latest durable memtable, and none of older ones.
+		// Live diffs need only the values of the latest durable memtable that is not empty, and none of older ones.
 		durable := *table
 		durable.records, durable.state = table.records.GetPrefix(table.valueBytes), nil
 		s.updateView(func(next *view) {
 			next.files = append(next.files, file)
-			next.sealed = append([]*memtable{&durable}, next.sealed[len(next.sealed)-int(next.active.Number-number)+1:]...)
+			index := len(next.sealed) - int(next.active.Number-number)
+			next.sealed = slices.Clone(next.sealed)
+			if next.sealed[index] = &durable; len(table.sets) > 0 || table.valueBytes > 0 {
+				next.sealed = slices.Clone(next.sealed[index:])
+			}
 			s.lastDurableAt = time.Now()
 		})
 		environment.unflushedBytes.Add(-table.getMemoryBytes())

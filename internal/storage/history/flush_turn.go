@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// The waiting flushes start at the rate that would start them all within flushSpreadDuration.
-	flushSpreadDuration = time.Second
+	flushSpreadDuration = 250 * time.Millisecond
 	// minFlushBytesPerSecond keeps a single small flush from delaying the next.
 	minFlushBytesPerSecond = 64 << 20
 	maxFlushInterval       = 40 * time.Millisecond

@@ -19,8 +19,8 @@ func TestBurstOfFlushesStartsEvenlyAtARateThatFollowsTheBacklog(t *testing.T) {
 		expectedInterval        time.Duration
 	}{
 		"small":   {64 << 10, 1 << 20, time.Second >> 10},
-		"backlog": {2 << 20, 200 << 20, 10 * time.Millisecond},
-		"large":   {20 << 20, 200 << 20, maxFlushInterval},
+		"backlog": {2 << 20, 50 << 20, 10 * time.Millisecond},
+		"large":   {20 << 20, 50 << 20, maxFlushInterval},
 	} {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			e, start := &Environment{flushTurn: make(chan struct{}, 1)}, time.Now()

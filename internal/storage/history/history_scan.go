@@ -82,7 +82,7 @@ func (s *Store) ScanHistories(request ScanRequest, visit func(*Scan)) (page Scan
 		if !scan.isDone {
 			page.LastKey = scan.lastKey
 		}
-		page.Changes, err = b.encodeChanges()
+		page.Changes, _, err = b.encodeChanges()
 		return err
 	})
 	if err != nil {

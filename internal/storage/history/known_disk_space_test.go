@@ -9,14 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
 func TestExpiryFreesADiskWithNoFreeSpace(t *testing.T) {
 	disk, limits := fullDisk{vfs.NewMem(), new(atomic.Uint64)}, smallPolicy
 	limits.minBaseMergeBytes = 1 << 30
-	h := newHarness(t, 1, Config{FS: disk}, limits)
+	h := newHarness(t, 1, Config{FS: disk, GetReserveBytes: func() uint64 { return 1 << 20 }}, limits)
 	h.keyCount = 20
 	disk.availableBytes.Store(1 << 30)
 	h.writeSegments(31)
@@ -27,11 +26,7 @@ func TestExpiryFreesADiskWithNoFreeSpace(t *testing.T) {
 	disk.availableBytes.Store(0)
 	h.expireBefore(len(h.roots) - 1)
 	require.NoError(t, h.store.compact())
-	var violation error
-	if h.store.Stats().RunCount == runCount {
-		violation = errors.New("the expired forward runs remain")
-	}
-	knownbug.ExpectFailure(t, "K14", violation)
+	require.Less(t, h.store.Stats().RunCount, runCount, "the expired forward runs remain")
 }
 
 func TestMergesAfterAnUpgradeLeaveTheWriteReserve(t *testing.T) {

@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -65,7 +66,7 @@ type LiveDiff struct {
 func (s *Store) ReadLiveDiff(request LiveDiffRequest, diff *LiveDiff) error {
 	return s.read(func(r *reader) error {
 		b := &diff.builder
-		b.reader, b.request = r, DiffRequest{Prefixes: request.Prefixes, OldValues: true}
+		b.reader, b.request = r, DiffRequest{Prefixes: request.Prefixes, OldValues: true, MaxChanges: math.MaxInt}
 		defer func() {
 			b.plan.reset()
 			b.reader, b.request = nil, DiffRequest{}
@@ -157,28 +158,41 @@ func (c *LiveChange) getSelectedSizes() (valueBytes, oldValueBytes uint32) {
 	return c.ValueBytes, c.OldValueBytes
 }
 
+// markSelectedReverts sets isPlaceholder of each selected change whose two states are equal.
+func (d *LiveDiff) markSelectedReverts() (err error) {
+	b := &d.builder
+	b.possibleReverts, b.comparedBytes = b.possibleReverts[:0], 0
+	for index := range d.Changes {
+		switch listed := &b.changes[index]; {
+		case d.Changes[index].Detail == DetailNone:
+		case b.canDeferComparison(listed):
+			b.deferComparison(index, listed.transition)
+		default:
+			if listed.isPlaceholder, err = b.compareValues(listed.key, listed.before, listed.after); err != nil {
+				return err
+			}
+		}
+	}
+	return b.markReverts()
+}
+
 func (d *LiveDiff) readSelectedChanges() error {
 	b := &d.builder
 	b.values.reset()
+	if err := d.markSelectedReverts(); err != nil {
+		return err
+	}
+	b.values.plansReads = true
 	for index := range d.Changes {
 		selected, listed := &d.Changes[index], &b.changes[index]
-		if selected.Detail == DetailNone {
-			continue
-		}
-		isEqual, err := b.compareValues(listed.key, listed.before, listed.after)
-		if err != nil {
-			return err
-		}
-		if !isEqual {
+		if selected.Detail != DetailNone && !listed.isPlaceholder {
 			selected.Kind, selected.Depth = listed.getKind(), listed.depth
 		}
-	}
-	for index := range d.Changes {
-		listed := &b.changes[index]
-		listed.after.size, listed.before.size = d.Changes[index].getSelectedSizes()
+		listed.after.size, listed.before.size = selected.getSelectedSizes()
 		b.values.add(b.reader, listed.key, listed.after)
 		b.values.add(b.reader, listed.key, listed.before)
 	}
+	b.values.prefetchValues(b.reader)
 	data, err := b.values.read(b.reader)
 	for index := 0; index < len(d.Changes) && err == nil; index++ {
 		selected := &d.Changes[index]

@@ -16,7 +16,7 @@ const (
 )
 
 // maintenanceState belongs to the goroutine that runs a store's merges and compactions, one at a time.
-// While there is none, it belongs to the Environment's maintenance goroutine.
+// While there is none, Environment.mutex guards it.
 type maintenanceState struct {
 	isRunning atomic.Bool
 	// compactedNumber is the base of the last compaction, which may have replaced no file.
@@ -144,13 +144,17 @@ const (
 // EstimateExpiryBytes returns the disk space that expiry may need before it frees any: to flush every
 // store, and then to copy the live data of the largest.
 func (e *Environment) EstimateExpiryBytes() uint64 {
+	return uint64(e.unflushedBytes.Load()) + e.EstimateMaxLiveBytes()
+}
+
+// EstimateMaxLiveBytes returns an upper bound of the disk space that the live data of any one store takes.
+func (e *Environment) EstimateMaxLiveBytes() (maxLiveBytes uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	var maxLiveBytes uint64
 	for store := range e.stores {
 		maxLiveBytes = max(maxLiveBytes, store.view.Load().active.estimateBaseBytes())
 	}
-	return uint64(e.unflushedBytes.Load()) + maxLiveBytes
+	return maxLiveBytes
 }
 
 // IsBelowDiskReserve measures whether the disk of directory has no Config.GetWritableBytes left.
@@ -166,7 +170,7 @@ func (e *Environment) MeasureAvailableBytes(directory string) uint64 {
 }
 
 // reserveDiskSpace reports whether the disk can hold the output of task. A merge that ran out of space would
-// block the log, and keep its partial output meanwhile.
+// block the log until it had failed.
 func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
 	reservedBytes := uint64(e.reservedDiskBytes.Add(int64(task.outputBytes)))
 	usage, err := e.config.FS.GetDiskUsage(directory)
@@ -183,7 +187,7 @@ func (e *Environment) reserveDiskSpace(directory string, task *merge) bool {
 		marginBytes = min(usage.TotalBytes/runMarginDivisor, maxDiskMarginBytes) + e.EstimateExpiryBytes()
 	}
 	// A filesystem in memory reports no usage.
-	if err != nil || task.outputBytes == 0 || usage.AvailBytes >= reservedBytes+marginBytes {
+	if err != nil || task.outputBytes == 0 || usage.AvailBytes >= reservedBytes+marginBytes || task.isForExpiry && reservedBytes <= e.config.GetReserveBytes() {
 		return true
 	}
 	e.reservedDiskBytes.Add(-int64(task.outputBytes))

@@ -85,8 +85,7 @@ func (l *listSource) next(current *change) (bool, error) {
 }
 
 // appendSources appends the sources of the change sets with ordinals in [start, end).
-func (m *memtable) appendSources(r *reader, sources []listSource, start, end int) []listSource {
-	useBlocks := end-start > maxUnmergedSets
+func (m *memtable) appendSources(r *reader, sources []listSource, start, end int, useBlocks bool) []listSource {
 	for ordinal := start; ordinal < end; {
 		list, setCount := m.getChanges(ordinal), 1
 		for _, blockSets := range mergedBlockSets {

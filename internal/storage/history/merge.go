@@ -82,6 +82,11 @@ func (s *Store) runMerge(current *view, task merge) error {
 		}
 	})
 	s.environment.mergeCount.Add(1)
+	for _, file := range current.getRetainedFiles() {
+		if file.End.Number <= task.last.Number {
+			s.environment.mergeRate.mergedBytes.Add(int64(file.estimateHistoryBytes()))
+		}
+	}
 	r := s.acquireReader(s.view.Load())
 	defer r.release()
 	if invariants.Enabled {
@@ -100,10 +105,13 @@ func (s *Store) runMerge(current *view, task merge) error {
 func (j *mergeJob) writeOutputs() (outputs []*runFile, err error) {
 	store := j.reader.store
 	var unfinished []*runWriter
-	table := j.readSymbolTable()
+	table, category := j.readSymbolTable(), MergeCategory
+	if j.isForExpiry {
+		category = ExpiryCategory
+	}
 	for _, description := range j.describeOutputs() {
 		var writer *runWriter
-		writer, err = store.createRunWriter(description, table)
+		writer, err = store.createRunWriter(description, table, category)
 		if err != nil {
 			break
 		}
@@ -327,8 +335,12 @@ func (j *mergeJob) yieldIfDue() {
 	if worked < mergeSliceDuration || config.Yield == nil {
 		return
 	}
-	if !store.hasUrgentMerges() && !config.IsDiskLow() {
+	canWait := func() bool { return !store.hasUrgentMerges() && !config.IsDiskLow() && !store.isClosed.Load() }
+	if canWait() {
 		config.Yield(context.Background(), worked)
+	}
+	for store.environment.areFlushesBehind() && canWait() {
+		time.Sleep(flushSpreadDuration)
 	}
 	j.resumedAt = time.Now()
 }

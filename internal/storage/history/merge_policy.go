@@ -20,10 +20,11 @@ func (b *boundary) estimateBaseBytes() uint64 { return b.LiveBytes + runEntryByt
 // mergePlanner selects the next merge of one view.
 type mergePlanner struct {
 	*view
-	limits    *policy
-	horizonMs uint64
-	holds     holdList
-	baseIndex int
+	limits                 *policy
+	horizonMs, retentionMs uint64
+	holds                  holdList
+	cycles                 erasureCycles
+	baseIndex              int
 	// isDiskLow makes expiry worthwhile for less garbage.
 	isDiskLow bool
 	// batchJitter scales the batch of segments. The stores of a node grow alike, and would otherwise all merge at once.
@@ -35,13 +36,14 @@ func (s *Store) listDueMerges(current *view) (due []merge) {
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
 	p.batchJitter = 1 + p.limits.segmentBatchSpread*(2*s.drawJitter(current.getMergedNumber())-1)
 	p.horizonMs, p.holds = s.getStoredRetention()
+	p.cycles, p.retentionMs = s.getErasureCycles(), s.estimateRetentionMs(current, p.horizonMs)
 	if len(current.runs) == 0 && current.baseNumber > 0 {
 		return []merge{p.makeBaseRebuild(current.getBoundary(current.baseNumber))}
 	}
-	runExpiry, baseExpiry := p.planRunExpiry(), p.planBaseExpiry()
-	runExpiry.isForExpiry, baseExpiry.isForExpiry = true, true
+	runExpiry := p.planRunExpiry()
+	runExpiry.isForExpiry = true
 	for _, task := range [...]merge{
-		runExpiry, baseExpiry, p.planBaseMerge(),
+		runExpiry, p.planBaseExpiry(), p.planBaseMerge(),
 		p.planForwardMerge(), p.planRunMerge(1, p.baseIndex, p.limits.undoTier),
 		p.planSegmentMerge(),
 	} {
@@ -87,7 +89,7 @@ func (p *mergePlanner) getLastCheckpointNumber() uint32 {
 	return p.findCheckpointBefore(p.getDurableNumber() + 1).Number
 }
 
-// planBaseExpiry frees expired history that has not reached an undo run, once it outweighs the live data.
+// planBaseExpiry frees expired history that has not reached an undo run, once it outweighs the live data or ends a cycle.
 func (p *mergePlanner) planBaseExpiry() merge {
 	var last *boundary
 	var payloadBytes, lastPayloadBytes uint64
@@ -107,16 +109,24 @@ func (p *mergePlanner) planBaseExpiry() merge {
 			last, lastPayloadBytes = &file.End, payloadBytes
 		}
 	}
-	if last == nil || !isGarbageDue(lastPayloadBytes, last.estimateBaseBytes(), p.isDiskLow, p.limits) {
+	if last == nil {
 		return merge{}
 	}
+	var task merge
+	isDue := isGarbageDue(lastPayloadBytes, last.estimateBaseBytes(), p.isDiskLow, p.limits)
 	switch {
+	case !p.endsCycle(last) && (!isDue || !p.isDiskLow && p.isCycleEndNear(last)):
+		return merge{}
 	case !p.holds.startsBefore(last.Root.Generation):
-		return p.makeBaseRebuild(last)
+		task = p.makeBaseRebuild(last)
 	case last.Number > p.getMergedNumber():
-		return p.makeSegmentMerge(p.files[p.findFileIndex(p.getFirstRetainedNumber()) : p.findFileIndex(last.Number)+1])
+		task = p.makeSegmentMerge(p.files[p.findFileIndex(p.getFirstRetainedNumber()) : p.findFileIndex(last.Number)+1])
+	default:
+		task = p.makeMerge(mergeIntoBase, max(p.baseIndex, 0), p.findLiveRunIndex(last.Number)+1)
 	}
-	return p.makeMerge(mergeIntoBase, max(p.baseIndex, 0), p.findLiveRunIndex(last.Number)+1)
+	// The end of a cycle may free nothing, so it must not use the disk's reserve.
+	task.isForExpiry = isDue
+	return task
 }
 
 // isGarbageDue reports whether expired files of payloadBytes are worth a copy of their liveBytes.
@@ -185,15 +195,20 @@ func (p *mergePlanner) planForwardMerge() merge {
 // expiringBatches is the number of batches of segments that wait for their expiry instead of a merge.
 const expiringBatches = 2
 
+// estimateRetentionMs returns the age at which a root of the view expires, or 0 if that is unknown.
+func (s *Store) estimateRetentionMs(current *view, horizonMs uint64) uint64 {
+	if horizonMs == 0 {
+		return uint64(s.environment.config.GetRetention().Milliseconds())
+	}
+	return max(current.active.ClockMs, horizonMs+1) - horizonMs
+}
+
 // listMergeableFiles returns the unmerged segments, oldest first. If the oldest has less than expiringBatches times its
 // age left, a run would be deleted before reads repay its copy. The newest expiringBatches are then left out, so under a short
 // retention period each value is written once, and again only if it outlives that period.
-func (v *view) listMergeableFiles(limits *policy, horizonMs uint64) []*segmentFile {
+func (v *view) listMergeableFiles(limits *policy, retentionMs uint64) []*segmentFile {
 	files := v.getRetainedFiles()
-	if len(files) == 0 || horizonMs == 0 {
-		return files
-	}
-	if endMs := files[0].End.ClockMs; endMs >= horizonMs+expiringBatches*(v.active.ClockMs-endMs) {
+	if len(files) == 0 || retentionMs == 0 || retentionMs >= (1+expiringBatches)*(v.active.ClockMs-files[0].End.ClockMs) {
 		return files
 	}
 	return dropNewestBatches(files, limits, expiringBatches)
@@ -210,7 +225,7 @@ func dropNewestBatches(files []*segmentFile, limits *policy, batchCount int) []*
 
 // planSegmentMerge leaves the newest segment, which live diffs still read.
 func (p *mergePlanner) planSegmentMerge() merge {
-	files := p.listMergeableFiles(p.limits, p.horizonMs)
+	files := p.listMergeableFiles(p.limits, p.retentionMs)
 	if len(files) < 2 {
 		return merge{}
 	}

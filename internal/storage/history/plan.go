@@ -13,10 +13,16 @@ type plan struct {
 	lists   []listSource
 	trees   treeSource
 	hasRuns bool
+	// sharedNodesRead counts the nodes that addSharedChanges has read.
+	sharedNodesRead int
+	// snapshotRange is nil, or contains all keys of a snapshot with prefixes.
+	snapshotRange *tree.Range
+	// These are as in runSource, and outlast reset.
+	plansKeys, plansValues bool
 }
 
 func (p *plan) reset() {
-	p.trees, p.hasRuns = treeSource{}, false
+	p.trees, p.hasRuns, p.sharedNodesRead, p.snapshotRange = treeSource{}, false, 0, nil
 	clear(p.lists)
 	clear(p.heads[:min(len(p.heads), len(p.sources))])
 	clear(p.sources)
@@ -25,9 +31,9 @@ func (p *plan) reset() {
 
 func (p *plan) getNodesRead() int {
 	if p.trees.diff == nil {
-		return 0
+		return p.sharedNodesRead
 	}
-	return p.trees.diff.NodesRead()
+	return p.sharedNodesRead + p.trees.diff.NodesRead()
 }
 
 // addSnapshot adds the sources of the diff from the empty tree to a root.
@@ -49,11 +55,11 @@ func (p *plan) addSnapshot(r *reader, to locatedRoot) error {
 			return err
 		}
 	}
-	return p.addDiff(r, base, to)
+	return p.addDiff(r, base, to, false)
 }
 
-// addDiff adds the sources of the diff between two roots.
-func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
+// addDiff adds the sources of the diff between two roots. mayShare allows addSharedChanges, which reads all keys.
+func (p *plan) addDiff(r *reader, from, to locatedRoot, mayShare bool) error {
 	if r.view.getMemtable(from.number) == nil {
 		r.preloadFences(from, to)
 	}
@@ -63,6 +69,9 @@ func (p *plan) addDiff(r *reader, from, to locatedRoot) error {
 	}
 	if from.root.Generation < r.store.writeBackDeleteGeneration.Load() {
 		return p.addChangeSets(r, start, to.point)
+	}
+	if mayShare && r.view.active.KeyCount <= r.store.environment.policy.maxCachedDiffKeys && start.number < to.number && r.view.getMemtable(start.number) == nil {
+		return p.addSharedChanges(r, start, to)
 	}
 	return p.addSegments(r, start, to)
 }
@@ -123,6 +132,7 @@ func (p *plan) addRuns(r *reader, from, to locatedRoot, keepsTransientKeys bool)
 
 func (p *plan) addRun(r *reader, index int, source runSource) error {
 	source.run, source.runNumber, source.skipCount = r.getRunReader(index), uint16(index+1), &p.entriesRead
+	source.plansKeys, source.plansValues = p.plansKeys, p.plansValues
 	cursor := &source.run.scan
 	cursor.groupIndex, cursor.isValid, cursor.minGeneration = -1, false, 0
 	if startGeneration := source.run.file.StartGeneration; source.from > startGeneration {
@@ -147,30 +157,51 @@ func (p *plan) addSegments(r *reader, from point, toRoot locatedRoot) error {
 	if err := p.addChangeSets(r, from, point{number: first.Number + 1}); err != nil {
 		return err
 	}
-	if max(first.KeyCount, last.KeyCount) > r.store.environment.policy.maxCachedDiffKeys {
-		return p.addFromTree(r, first.getTreeRef(), last, toRoot)
-	}
-	changes, err := p.readCheckpointDiff(r, first, last)
+	return p.addFromTree(r, first.getTreeRef(), last, toRoot)
+}
+
+// addSharedChanges is addSegments for a small tree. Consumers that return at different roots share all but the two edges of
+// their diffs: the changes from the end of the first segment to the last aligned root.
+func (p *plan) addSharedChanges(r *reader, from point, to locatedRoot) error {
+	const alignmentSets, maxEntriesPerKey = 8, 4
+	start, end := point{number: from.number + 1}, to
+	end.ordinal -= end.ordinal % alignmentSets
+	entry, err := r.readCached(cacheKey{locator: makeLocator(end.number, end.ordinal), firstSegmentNumber: start.number}, func() (cacheEntry, error) {
+		var shared plan
+		defer func() { p.entriesRead, p.sharedNodesRead = p.entriesRead+shared.entriesRead, shared.getNodesRead() }()
+		if err := shared.addSegments(r, start, end); err != nil {
+			return cacheEntry{}, err
+		}
+		// The limit is exceeded if the tree has been larger.
+		changes, err := shared.collectChanges(tree.Range{}, int(maxEntriesPerKey*r.store.environment.policy.maxCachedDiffKeys))
+		return cacheEntry{merged: changes}, err
+	})
 	if err != nil {
 		return err
 	}
-	p.sources = append(p.sources, &listSource{changeList: *changes})
-	return p.addChangeSets(r, point{number: last.Number + 1}, to)
+	if entry.merged == nil {
+		return p.addSegments(r, from, to)
+	}
+	if err := p.addChangeSets(r, from, start); err != nil {
+		return err
+	}
+	p.sources = append(p.sources, &listSource{changeList: *entry.merged})
+	return p.addChangeSets(r, end.point, to.point)
 }
 
-// readCheckpointDiff returns the whole tree diff of two checkpoints, through the shared cache.
-func (p *plan) readCheckpointDiff(r *reader, first, last *boundary) (*changeList, error) {
-	entry, err := r.readCached(cacheKey{locator: makeLocator(first.Number, 0), lastCheckpointNumber: last.Number}, func() (cacheEntry, error) {
-		changes := new(changeList)
-		p.trees = treeSource{reader: r, from: first.getTreeRef(), to: last.getTreeRef()}
-		p.trees.seek(tree.Range{})
-		for next := (change{}); ; changes.appendChange(next.key, next.transition) {
-			if found, err := p.trees.next(&next); !found {
-				return cacheEntry{merged: changes}, err
-			}
+// collectChanges returns the changes in keyRange, or nil if they exceed maxCount.
+func (p *plan) collectChanges(keyRange tree.Range, maxCount int) (*changeList, error) {
+	changes, key, err := new(changeList), []byte(nil), p.seek(keyRange)
+	for ; err == nil && p.hasNext(); key = key[:0] {
+		if len(changes.entries) > maxCount {
+			return nil, nil
 		}
-	})
-	return entry.merged, err
+		var next change
+		if next, err = p.next(&key); !next.isPlaceholder {
+			changes.appendChange(next.key, next.transition)
+		}
+	}
+	return changes, err
 }
 
 // prefersIndexes reports whether a range of unmerged segments is short, and has fewer changes than the tree has keys.
@@ -206,7 +237,12 @@ func (v *view) canReadSnapshotFromTree(to locatedRoot) bool {
 	return baseIndex < 0 || v.runs[baseIndex].End.Number <= v.findCheckpointBefore(to.number).Number
 }
 
-func (p *plan) addChangeSets(r *reader, from, to point) error {
+func (p *plan) addChangeSets(r *reader, from, to point) (err error) {
+	if p.snapshotRange != nil && from.ordinal == 0 {
+		if from.number, err = p.addSharedRange(r, from.number, to.number); err != nil {
+			return err
+		}
+	}
 	for number := from.number; number <= to.number; number++ {
 		start, end := 0, math.MaxInt32
 		if number == from.number {
@@ -220,8 +256,8 @@ func (p *plan) addChangeSets(r *reader, from, to point) error {
 		}
 		if table := r.view.getMemtable(number); table != nil {
 			// If the append moves p.lists, the sources added earlier keep using the old array.
-			firstIndex := len(p.lists)
-			p.lists = table.appendSources(r, p.lists, start, min(end, len(table.sets)))
+			firstIndex, end := len(p.lists), min(end, len(table.sets))
+			p.lists = table.appendSources(r, p.lists, start, end, end-start > maxUnmergedSets || p.snapshotRange != nil)
 			for index := firstIndex; index < len(p.lists); index++ {
 				p.sources = append(p.sources, &p.lists[index])
 			}

@@ -29,8 +29,14 @@ type policy struct {
 	// writes, whatever the number and size of its trees. The cost per write falls as the rate of writes rises.
 	checkpointPeriod      time.Duration
 	minPeriodicDirtyBytes int
-	// So does a tree with minPeriodicDeletes, because a snapshot visits each key that was deleted after the last checkpoint.
+	// A smaller tree is written nearly whole, so it waits for smallTreePeriod, and for changes to half of its keys, as after a load.
+	smallTreePeriod     time.Duration
+	minSmallTreeChanges uint64
+	// A tree with minPeriodicDeletes has checkpointPeriod, because a snapshot visits each key that was deleted after the last checkpoint.
 	minPeriodicDeletes uint64
+
+	// A checkpoint of minNodeFileBytes that needs no steps gets a segment of its own.
+	minNodeFileBytes int
 
 	// checkpointStepBytes is the amount of dirty nodes that the writer encodes at once.
 	checkpointStepBytes int
@@ -61,7 +67,7 @@ type policy struct {
 	// A diff reads the change indexes of up to maxIndexedSegments after the runs, and otherwise compares trees. The indexes
 	// are sequential, while a tree diff reads old leaves from all over the files. Only a backlog of merges exceeds it.
 	maxIndexedSegments uint32
-	// The tree diffs of up to maxCachedDiffKeys keys are cached whole. Consumers at different roots share them.
+	// The diffs of a tree of up to maxCachedDiffKeys keys are cached except for their edges. Consumers at different roots share them.
 	maxCachedDiffKeys uint64
 	// minBaseMergeBytes keeps a small base from producing many small undo runs.
 	minBaseMergeBytes uint64
@@ -95,9 +101,12 @@ var defaultPolicy = policy{
 	maxIntervalSegments:     failpoint.SelectLimit(24, 4),
 	checkpointRatio:         failpoint.SelectLimit[uint64](12, 1000),
 	checkpointPeriod:        12 * time.Second,
+	smallTreePeriod:         40 * time.Second,
+	minSmallTreeChanges:     8192,
 	minPeriodicDirtyBytes:   8 << 20,
 	minPeriodicDeletes:      failpoint.SelectLimit[uint64](8192, 256),
 	checkpointStepBytes:     failpoint.SelectLimit(4<<20, 8<<10),
+	minNodeFileBytes:        failpoint.SelectLimit(256<<10, 2<<10),
 	maxChangesPerKey:        4,
 	minIntervalChanges:      1024,
 	minMemtableAgeMs:        3000,
@@ -126,6 +135,7 @@ var defaultPolicy = policy{
 // interval accumulates the segments since the last checkpoint, including the active memtable.
 type interval struct {
 	startedAt                 time.Time
+	startMs                   uint64 // the shard clock of the last checkpoint
 	segmentCount              int
 	changeCount, payloadBytes uint64
 	deleteCount               uint64
@@ -155,7 +165,7 @@ func (s *Store) ShouldFlush() bool {
 		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
 		ageMs >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
 		ageMs >= s.flushJitter*float64(limits.minMemtableAgeMs) && s.hasManyChangesPerKey() ||
-		s.HasExcessReplayWork() ||
+		s.HasExcessReplayWork() || s.isCheckpointDueForErasure() && !s.interval.checkpoint.isStarted ||
 		unflushed.isExceeded() && memoryBytes >= 2*s.flushJitter*float64(unflushed.shareBytes)
 }
 
@@ -176,7 +186,16 @@ func (s *Store) isCheckpointDue() bool {
 	return s.hasManyChangesPerKey() ||
 		s.interval.changeCount >= limits.maxIntervalChanges || float64(s.interval.segmentCount) >= s.checkpointJitter*float64(limits.maxIntervalSegments) ||
 		float64(s.interval.payloadBytes) >= s.checkpointJitter*float64(limits.checkpointRatio)*float64(s.tree.DirtyBytes()) ||
-		s.isPeriodicCheckpointDue() || s.isCheckpointDueForErasure()
+		s.isPeriodicCheckpointDue() || s.hasLongReplay() || s.isCheckpointDueForErasure()
+}
+
+// hasLongReplay reports whether a restart would spend more on the changes since the checkpoint than on loading the whole tree.
+// It leaves that to the end of an erasure cycle if one is near.
+func (s *Store) hasLongReplay() bool {
+	limits := &s.environment.policy
+	return s.interval.changeCount >= max(limits.minSmallTreeChanges, s.active.KeyCount/2) &&
+		time.Since(s.interval.startedAt).Seconds() >= s.checkpointJitter*limits.smallTreePeriod.Seconds() && !s.environment.areFlushesBehind() &&
+		!s.getErasureCycles().hasBoundary(s.active.ClockMs, s.active.ClockMs+uint64(limits.smallTreePeriod.Milliseconds())*3/4)
 }
 
 // needsPeriodicCheckpoint requires s.mutex, as does isPeriodicCheckpointDue.

@@ -113,12 +113,17 @@ func (r *reader) prefetchRecord(locator tree.Locator, size int) {
 
 // locateRecord requires a record of a durable segment.
 func (r *reader) locateRecord(locator tree.Locator) (segment.Location, error) {
+	file, err := r.view.findRecordFile(locator)
+	return r.blocks.Locate(file, uint64(locator)), err
+}
+
+func (v *view) findRecordFile(locator tree.Locator) (*segment.File, error) {
 	number, _ := splitLocator(locator)
-	index := r.view.findFileIndex(number)
-	if index == len(r.view.files) {
-		return segment.Location{}, fmt.Errorf("%w: locator %#x is past the last segment %d", ErrCorrupt, locator, r.view.getDurableNumber())
+	index := v.findFileIndex(number)
+	if index == len(v.files) {
+		return nil, fmt.Errorf("%w: locator %#x is past the last segment %d", ErrCorrupt, locator, v.getDurableNumber())
 	}
-	return r.blocks.Locate(r.view.files[index].File, uint64(locator)), nil
+	return v.files[index].File, nil
 }
 
 // readTemporary returns a record that is valid until the next call.
@@ -195,7 +200,12 @@ func (r *reader) ReadNode(ref tree.Ref) (*tree.Node, error) {
 
 // ReadRecord implements tree.RecordReader.
 func (r *reader) ReadRecord(locator tree.Locator) ([]byte, error) {
-	header, err := r.readTemporary(locator, nodeHeaderBytes)
+	return readNodeRecord(r.readTemporary, locator)
+}
+
+// readNodeRecord returns the record that follows the length at locator.
+func readNodeRecord(read func(tree.Locator, int) ([]byte, error), locator tree.Locator) ([]byte, error) {
+	header, err := read(locator, nodeHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -203,7 +213,7 @@ func (r *reader) ReadRecord(locator tree.Locator) ([]byte, error) {
 	if size == 0 || size > maxNodeBytes {
 		return nil, fmt.Errorf("%w: node at %#x: invalid size %d", ErrCorrupt, locator, size)
 	}
-	return r.readTemporary(locator+nodeHeaderBytes, size)
+	return read(locator+nodeHeaderBytes, size)
 }
 
 // readVerifiedNode also checks the node's hash. It is used for nodes from which new data is derived.

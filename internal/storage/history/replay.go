@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,10 @@ var replayLookupCount = failpoint.SelectLimit(2048, 16)
 
 // replayBatchBytes bounds the keys and values that a restart holds in memory at once.
 var replayBatchBytes = failpoint.SelectLimit(4<<20, 64<<10)
+
+// yieldProcessor follows each few milliseconds of a replay. A restarting node runs more replays than it has processors,
+// and each read of its log and each message of its elections would wait for a whole time slice of all of them.
+func yieldProcessor() { runtime.Gosched() }
 
 // replayBatch holds the edits of one step of restoreTree. A node opens hundreds of stores, which share a few batches.
 type replayBatch struct {
@@ -40,6 +45,9 @@ func (b *replayBatch) readEdits(r *reader, tail *plan) error {
 		if next.isPlaceholder {
 			continue
 		}
+		if len(b.edits)%replayLookupCount == 0 {
+			yieldProcessor()
+		}
 		b.values.add(r, next.key, next.after)
 		value := tree.Value{Locator: next.after.locator, Size: next.after.size, Depth: next.depth}
 		if next.after.runNumber != 0 {
@@ -51,6 +59,7 @@ func (b *replayBatch) readEdits(r *reader, tail *plan) error {
 	if err != nil {
 		return err
 	}
+	yieldProcessor()
 	for index := range b.edits {
 		value := &b.edits[index].Value
 		b.hasher.Add(data[:value.Size], &value.Hash)
@@ -66,7 +75,7 @@ func (s *Store) restoreTree(r *reader, state []byte) error {
 	s.isReplaying, s.interval.startedAt = true, time.Now()
 	r.startScan()
 	checkpoint := r.view.findCheckpointBefore(s.active.Number)
-	s.tree = tree.Open(checkpoint.getTreeRef(), &s.loader)
+	s.tree, s.interval.startMs = tree.Open(checkpoint.getTreeRef(), &s.loader), checkpoint.ClockMs
 	for _, file := range r.view.files[r.view.findFileIndex(checkpoint.Number+1):] {
 		s.interval.segmentCount++
 		s.interval.changeCount += file.ChangeCount
@@ -119,6 +128,7 @@ func (s *Store) replayEdits(edits []tree.Edit) error {
 				s.interval.deleteCount++
 			}
 		}
+		yieldProcessor()
 		if err := s.tree.Apply(batch); err != nil {
 			return err
 		}

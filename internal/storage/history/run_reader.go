@@ -230,18 +230,24 @@ func (r *reader) readStoredValue(key []byte, value valueRef, destination []byte)
 
 // locateValue returns where a file stores key's value.
 func (r *reader) locateValue(key []byte, value valueRef) (segment.Location, error) {
-	switch {
-	case !r.isInRun(value):
+	if !r.isInRun(value) {
 		return r.locateRecord(value.locator)
-	case value.runNumber == 0:
-		// A later segment or the tree refers to the value, so it was the key's last one in its run.
-		number, _ := splitLocator(value.locator)
-		return r.searchValue(r.view.findLiveRunIndex(number), key, value)
-	case value.locator == searchLocator:
-		return r.searchValue(int(value.runNumber)-1, key, value)
+	}
+	if index, needsSearch := r.findSearchStart(value); needsSearch {
+		return r.searchValue(index, key, value)
 	}
 	stream := &r.getRunReader(int(value.runNumber) - 1).streams[value.locator>>streamLocatorShift]
 	return stream.Locate(uint64(value.locator) & (1<<streamLocatorShift - 1)), nil
+}
+
+// findSearchStart returns the run at which the search for a value in a run starts, unless its locator is an address.
+func (r *reader) findSearchStart(value valueRef) (index int, needsSearch bool) {
+	if value.runNumber == 0 {
+		// A later segment or the tree refers to the value, so it was the key's last one in its run.
+		number, _ := splitLocator(value.locator)
+		return r.view.findLiveRunIndex(number), true
+	}
+	return int(value.runNumber) - 1, value.locator == searchLocator
 }
 
 // searchValue finds the primary value of the first run that has key, from the given one toward the base.

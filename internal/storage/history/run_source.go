@@ -21,7 +21,9 @@ type runSource struct {
 	isReversed bool
 	// keepsTransientKeys also yields the keys that are absent at both ends.
 	keepsTransientKeys bool
-	skipCount          *int // incremented for each entry that is decoded and not yielded
+	// plansKeys is set if each range ends about where its page does, and plansValues if the page plans the reads of its values.
+	plansKeys, plansValues bool
+	skipCount              *int // incremented for each entry that is decoded and not yielded
 
 	keyRange     tree.Range
 	isSeekNeeded bool
@@ -32,6 +34,10 @@ type runSource struct {
 func (s *runSource) seek(keyRange tree.Range) {
 	s.keyRange, s.isSeekNeeded = keyRange, true
 	cursor := &s.run.scan
+	if s.plansKeys {
+		cursor.planKeys(keyRange)
+		return
+	}
 	cursor.keys.Prefetch(uint64(cursor.skipOldGroups(cursor.findGroup(keyRange.Start))), 2)
 }
 
@@ -50,7 +56,7 @@ func (s *runSource) next(current *change) (bool, error) {
 		if !cursor.isValid || isPastEnd(cursor.key, s.keyRange.End) {
 			return false, err
 		}
-		if kind := s.run.file.Kind; isFirst && kind != undoRun {
+		if kind := s.run.file.Kind; isFirst && kind != undoRun && !s.plansValues {
 			s.run.streams[primaryStream].Prefetch(cursor.primary.offset/uint64(kind.getStreamFormat(primaryStream).BlockBytes), prefetchedValueBlocks)
 		}
 		s.isConsumed = true

@@ -108,7 +108,7 @@ func (w *runTreeWriter) addSnapshot(ctx context.Context, r *reader, root wire.Ro
 
 func (w *runTreeWriter) startFile() (err error) {
 	w.number, w.offset = w.number+1, 0
-	w.output, err = w.store.createPendingFile("tree" + segmentSuffix)
+	w.output, err = w.store.createPendingFile("tree"+segmentSuffix, RequiredCategory)
 	return err
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/byteprefix"
 	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
@@ -30,9 +32,9 @@ type runWriter struct {
 	group, previousKey, buffer []byte
 }
 
-func (s *Store) createRunWriter(description runMetadata, table *symbolcode.Table) (*runWriter, error) {
+func (s *Store) createRunWriter(description runMetadata, table *symbolcode.Table, category vfs.DiskWriteCategory) (*runWriter, error) {
 	description.Version = runFormatVersion
-	output, err := s.createPendingFile(description.getFileName())
+	output, err := s.createPendingFile(description.getFileName(), category)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ func TestScenarioExpiryDuringDiff(t *testing.T) {
 					if _, err := builder.selectChanges(); err != nil {
 						return err
 					}
-					changes, err := builder.encodeChanges()
+					changes, _, err := builder.encodeChanges()
 					actual = decodeChanges(nil, changes)
 					return err
 				})
@@ -187,7 +188,7 @@ func TestScenarioGCRacesWrites(t *testing.T) {
 func TestScenarioUnreadableNode(t *testing.T) {
 	memory := vfs.NewMem()
 	limits := smallPolicy
-	limits.maxIntervalSegments = 1
+	limits.maxIntervalSegments, limits.minNodeFileBytes = 1, math.MaxInt
 	h := newHarness(t, 3, Config{FS: memory}, limits)
 	h.keyCount = 5000
 	h.writeSegments(1)

@@ -96,7 +96,7 @@ func (s *Seed) startPart() (err error) {
 	s.end.Number++
 	s.end.Root = wire.Root{Position: wire.Position{Generation: uint64(s.end.Number)}}
 	description.End, s.tree.lastNumber, s.partBytes = s.end, s.end.Number, 0
-	s.part, err = s.tree.store.createRunWriter(description, nil)
+	s.part, err = s.tree.store.createRunWriter(description, nil, RequiredCategory)
 	return err
 }
 

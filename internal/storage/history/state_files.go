@@ -118,7 +118,7 @@ func (s *Store) createExpiredRun(end boundary, isOmitted bool) error {
 	if isOmitted {
 		description.Level = omittedLevel
 	}
-	writer, err := s.createRunWriter(description, nil)
+	writer, err := s.createRunWriter(description, nil, RequiredCategory)
 	if err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ var smallPolicy = func() policy {
 	small.maxIndexedSegments, small.segmentBatchSpread, small.maxCachedDiffKeys = 4, 0, 300
 	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
 	small.catalogBatchFiles, small.minCodedBytes = 4, 1<<10
-	small.maxDeletedKeys = 2
+	small.maxDeletedKeys, small.minNodeFileBytes = 2, 4<<10
 	return small
 }()
 
@@ -351,6 +351,7 @@ func (h *harness) checkDiff(fromIndex, toIndex int, request DiffRequest) {
 		from = h.roots[fromIndex]
 		request.From = &from.Root
 	}
+	request.MayBeSplit = (fromIndex+toIndex/2)%2 == 0
 	actual, err := readDiff(h.store, request, func(page DiffPage) {
 		if fromIndex >= 0 && fromIndex < len(h.roots)-1 && page.FromSupersededClockMs != h.roots[fromIndex+1].clockMs {
 			h.t.Fatalf("root %d: expected clock %d, actual %d", fromIndex, h.roots[fromIndex+1].clockMs, page.FromSupersededClockMs)

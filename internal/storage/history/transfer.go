@@ -30,7 +30,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 func (e *Environment) ImportFile(directory string, fileBytes int64, write func(io.Writer) error) error {
 	filesystem := e.config.FS
 	path := filesystem.PathJoin(directory, "import"+segmentSuffix+temporarySuffix)
-	handle, err := e.createWritebackFile(path)
+	handle, err := e.createWritebackFile(path, RequiredCategory)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -15,20 +17,30 @@ const (
 )
 
 // valueBatch concatenates values. It reads those in segment files in locator order, so that each block
-// is read once. It reads those in runs at once, so the keys should ascend.
+// is read once. It reads those in runs in the order of their keys, which should ascend.
 type valueBatch struct {
 	data      []byte
 	fileReads []valueRead
-	bytesRead int   // by additional readers
-	err       error // the first failure to read from a run
+	// extents has the position of each value that is read from a file. With keepsCodes, those that are stored as symbol codes stay coded.
+	extents    []symbolcode.Extent
+	keepsCodes bool
+	// With plansReads, the values in runs wait in runReads, which refers to their keys.
+	plansReads bool
+	runReads   []runRead
+	bytesRead  int   // by additional readers
+	err        error // the first failure to read from a run
 }
 
 type valueRead struct {
-	locator      tree.Locator
-	offset, size int // in data
+	locator     tree.Locator
+	extentIndex int
 }
 
-func (b *valueBatch) clearValues() { b.data, b.fileReads, b.err = b.data[:0], b.fileReads[:0], nil }
+func (b *valueBatch) clearValues() {
+	b.data, b.fileReads, b.extents, b.keepsCodes, b.err = b.data[:0], b.fileReads[:0], b.extents[:0], false, nil
+	clear(b.runReads)
+	b.runReads, b.plansReads = b.runReads[:0], false
+}
 
 func (b *valueBatch) reset() {
 	b.clearValues()
@@ -47,22 +59,50 @@ func (b *valueBatch) add(r *reader, key []byte, value valueRef) {
 		return
 	}
 	b.data = slices.Grow(b.data, size)[:offset+size]
-	if r.isInRun(value) {
-		b.err = r.readStoredValue(key, value, b.data[offset:])
-	} else if !r.copyFromMemory(value.locator, b.data[offset:]) {
-		b.fileReads = append(b.fileReads, valueRead{value.locator, offset, size})
+	isInRun := r.isInRun(value)
+	if !isInRun && r.copyFromMemory(value.locator, b.data[offset:]) {
+		return
 	}
+	b.extents = append(b.extents, symbolcode.Extent{Offset: offset, Length: size})
+	if !isInRun {
+		b.fileReads = append(b.fileReads, valueRead{value.locator, len(b.extents) - 1})
+		return
+	}
+	if b.plansReads {
+		b.runReads = append(b.runReads, runRead{key: key, value: value, extentIndex: len(b.extents) - 1})
+		return
+	}
+	var source segment.Location
+	if source, b.err = r.locateValue(key, value); b.err == nil {
+		b.err = b.readExtent(source, &b.extents[len(b.extents)-1])
+	}
+}
+
+func (b *valueBatch) readExtent(source segment.Location, extent *symbolcode.Extent) (err error) {
+	destination := b.data[extent.Offset:][:extent.Length]
+	if !b.keepsCodes {
+		return source.Read(destination)
+	}
+	extent.Table, extent.CodeLength, err = source.ReadCode(destination)
+	return err
+}
+
+func (b *valueBatch) hasCodes() bool {
+	return slices.ContainsFunc(b.extents, func(extent symbolcode.Extent) bool { return extent.Table != nil })
 }
 
 // prefetchValues starts the reads of the values in segment files, so that those that miss the page cache overlap.
 func (b *valueBatch) prefetchValues(r *reader) {
 	for _, read := range b.fileReads {
-		r.prefetchRecord(read.locator, read.size)
+		r.prefetchRecord(read.locator, b.extents[read.extentIndex].Length)
 	}
 }
 
 // read returns the added values, which are valid until clear.
 func (b *valueBatch) read(r *reader) ([]byte, error) {
+	if b.err == nil && len(b.runReads) > 0 {
+		b.err = b.readPlanned(r)
+	}
 	if b.err != nil {
 		return nil, b.err
 	}
@@ -88,7 +128,11 @@ func (b *valueBatch) read(r *reader) ([]byte, error) {
 
 func (b *valueBatch) readPart(r *reader, reads []valueRead) error {
 	for _, read := range reads {
-		if err := r.readRecord(read.locator, b.data[read.offset:][:read.size]); err != nil {
+		source, err := r.locateRecord(read.locator)
+		if err == nil {
+			err = b.readExtent(source, &b.extents[read.extentIndex])
+		}
+		if err != nil {
 			return err
 		}
 	}

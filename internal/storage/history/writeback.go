@@ -1,58 +1,98 @@
 package history
 
 import (
+	"context"
+	"sync/atomic"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
-// A sync of the log waits for whatever the disk has queued. All files that a node writes in the background therefore
-// share maxWritebackCount requests of about writebackBytes. That saturates the disk, whose own speed then paces them,
-// and leaves at most 1 MiB ahead of the log however many flushes, merges and transfers run.
+// A sync of the log is several requests in turn, and each waits for whatever the kernel and the disk have queued. So all
+// background work of a node shares one diskQueue, for its writes, syncs and deletions. A few operations saturate a disk, whose
+// own speed then paces them. More only lengthen the log's wait, also while the flushes are behind.
 const (
 	writebackBytes    = 256 << 10
 	maxWritebackCount = 4
-	// A disk that others keep busy answers late, and needs a deeper queue for the same rate. While the sealed memtables
-	// exceed 1/urgentFlushDivisor of the unflushed budget, each file queues urgentWritebackBytes instead.
-	urgentFlushDivisor   = 4
-	urgentWritebackBytes = 1 << 20
+	// A disk whose syncs take long even at best needs more of them at once: maxWritebackCount for each fastSyncDuration.
+	fastSyncDuration = 2 * time.Millisecond
+	maxSyncCount     = 64
+	writebackWeight  = maxSyncCount / maxWritebackCount
+)
+
+// diskQueue admits operations in the order of their arrival.
+type diskQueue struct {
+	slots *semaphore.Weighted
+	// minSyncNanoseconds is 1 + the shortest sync of a file so far, or 0 before the first.
+	minSyncNanoseconds atomic.Int64
+}
+
+func newDiskQueue() *diskQueue { return &diskQueue{slots: semaphore.NewWeighted(maxSyncCount)} }
+
+func (q *diskQueue) runWeighted(weight int64, operation func() error) error {
+	_ = q.slots.Acquire(context.Background(), weight) // Only the context can fail it.
+	defer q.slots.Release(weight)
+	return operation()
+}
+
+// runOperation runs a sync or a deletion.
+func (q *diskQueue) runOperation(operation func() error) error {
+	weight := int64(1)
+	if minNanoseconds := q.minSyncNanoseconds.Load(); minNanoseconds > 0 {
+		weight = min(max(writebackWeight*int64(fastSyncDuration)/minNanoseconds, 1), writebackWeight)
+	}
+	return q.runWeighted(weight, operation)
+}
+
+func (q *diskQueue) syncFile(file vfs.File) error {
+	return q.runOperation(func() error {
+		startedAt := time.Now()
+		err := file.SyncData()
+		// A concurrent update may be lost, which the next one corrects.
+		if actual, previous := int64(time.Since(startedAt))+1, q.minSyncNanoseconds.Load(); err == nil && (previous == 0 || actual < previous) {
+			q.minSyncNanoseconds.Store(actual)
+		}
+		return err
+	})
+}
+
+// The categories with which a store creates its files tell a filesystem what to do when it is full.
+const (
+	// RequiredCategory is that of flushes and transfers, which must wait for space.
+	RequiredCategory = vfs.WriteCategoryUnspecified
+	// MergeCategory should fail, so that its partial output and its slot are free for expiry. It is repeated later.
+	MergeCategory vfs.DiskWriteCategory = "merge"
+	// ExpiryCategory frees more than it takes. It may use Config.GetReserveBytes, and otherwise is like MergeCategory.
+	ExpiryCategory vfs.DiskWriteCategory = "expiry"
 )
 
 // writebackFile passes its data to the disk as it is written. That makes nothing durable.
 type writebackFile struct {
 	vfs.File
-	environment                *Environment
+	queue                      *diskQueue
 	writtenBytes, flushedBytes int64
 }
 
-func (e *Environment) createWritebackFile(path string) (vfs.File, error) {
-	handle, err := e.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+func (e *Environment) createWritebackFile(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	handle, err := e.config.FS.Create(path, category)
 	if err != nil {
 		return nil, err
 	}
-	return &writebackFile{File: handle, environment: e}, nil
+	return &writebackFile{File: handle, queue: e.diskQueue}, nil
 }
 
 func (f *writebackFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
 	f.writtenBytes += int64(count)
-	e := f.environment
-	if e.sealedBytes.Load() > e.config.UnflushedBytes/urgentFlushDivisor {
-		if err == nil && f.writtenBytes-f.flushedBytes >= urgentWritebackBytes {
-			f.flushedBytes = f.writtenBytes / writebackBytes * writebackBytes
-			_, err = f.SyncTo(f.flushedBytes)
-		}
-		return count, err
-	}
 	for err == nil && f.writtenBytes-f.flushedBytes >= writebackBytes {
 		f.flushedBytes += writebackBytes
-		err = f.writeBack()
+		err = f.queue.runWeighted(writebackWeight, f.writeBack)
 	}
 	return count, err
 }
 
 func (f *writebackFile) writeBack() error {
-	slots := f.environment.writebackSlots
-	slots <- struct{}{}
-	defer func() { <-slots }()
 	isDurable, err := f.SyncTo(f.flushedBytes)
 	if err != nil || isDurable {
 		return err
@@ -63,4 +103,4 @@ func (f *writebackFile) writeBack() error {
 }
 
 // Sync omits the file's times.
-func (f *writebackFile) Sync() error { return f.SyncData() }
+func (f *writebackFile) Sync() error { return f.queue.syncFile(f.File) }

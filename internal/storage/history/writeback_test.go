@@ -48,7 +48,7 @@ func TestBackgroundFilesQueueABoundedAmountAtTheDisk(t *testing.T) {
 		environment := newTestEnvironment(t, Config{FS: disk}, defaultPolicy)
 		var writers sync.WaitGroup
 		for index := range 20 {
-			file, err := environment.createWritebackFile(fmt.Sprint(index))
+			file, err := environment.createWritebackFile(fmt.Sprint(index), RequiredCategory)
 			require.NoError(t, err)
 			writers.Go(func() {
 				_, err := file.Write(make([]byte, 4*writebackBytes+index))
@@ -86,5 +86,48 @@ func TestFlushesOverlapTheirSyncs(t *testing.T) {
 		flushes.Wait()
 		require.GreaterOrEqual(t, time.Since(startedAt), syncDuration)
 		require.Less(t, time.Since(startedAt), storeCount*syncDuration/16)
+	})
+}
+
+// The disk is fast by itself, but serves one request at a time. A sync of the log would wait for all that are queued.
+func TestFlushesAndDeletionsQueueFewOperationsAtAFastDisk(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		var queuedCount, maxQueuedCount int
+		var isCounting atomic.Bool
+		environment := newTestEnvironment(t, Config{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if kind := operation.Kind; isCounting.Load() && (kind == errorfs.OpFileSync || kind == errorfs.OpFileSyncData || kind == errorfs.OpRemove) {
+				mutex.Lock()
+				queuedCount++
+				maxQueuedCount = max(maxQueuedCount, queuedCount)
+				delay := time.Duration(queuedCount*queuedCount) * fastSyncDuration
+				mutex.Unlock()
+				time.Sleep(delay)
+				mutex.Lock()
+				queuedCount--
+				mutex.Unlock()
+			}
+			return nil
+		}))}, smallPolicy)
+		var workloads []*workload
+		for index := range 40 {
+			workloads = append(workloads, newWorkload(t, environment, fmt.Sprint("/", index), 10))
+		}
+		workloads[0].flush()
+		isCounting.Store(true)
+		var writers sync.WaitGroup
+		for _, w := range workloads {
+			writers.Go(func() {
+				for range 6 {
+					w.put(0)
+					w.publishWithoutFlush()
+					w.flush()
+				}
+				assert.NoError(t, w.store.compact())
+			})
+		}
+		writers.Wait()
+		require.Positive(t, environment.Stats().MergeCount)
+		require.Equal(t, maxWritebackCount, maxQueuedCount)
 	})
 }

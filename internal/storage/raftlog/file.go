@@ -40,9 +40,12 @@ type logFile struct {
 	handle vfs.File
 	// appender, unless nil, writes the frames. syncMutex guards it.
 	appender *directio.Appender
-	lineage  uint64 // random; chosen when the log is created
-	number   uint64
-	salt     uint64
+	// indexBuilder is set for a file that bypasses the page cache, whose index would otherwise be read from the device.
+	// syncMutex guards it until the next file has a durable frame, and then maintenanceMutex.
+	indexBuilder *indexBuilder
+	lineage      uint64 // random; chosen when the log is created
+	number       uint64
+	salt         uint64
 	// capacity is the offset at which the file should be sealed.
 	capacity int64
 	// startPosition is the log position of the first frame. Positions count the
@@ -106,7 +109,7 @@ func (log *Log) createFile(freePath string, lineage, number uint64, capacity int
 		if err != nil {
 			return nil, err
 		}
-		file.appender = directio.NewAppender(directHandle, header)
+		file.appender, file.indexBuilder = directio.NewAppender(directHandle, header), new(indexBuilder)
 	}
 	if err := log.config.FS.Rename(freePath, log.getPath(number, logSuffix)); err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 const (
@@ -67,6 +69,12 @@ func (group *Group) GetHardState() *raftpb.HardState {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	return &raftpb.HardState{Term: new(group.term), Vote: new(group.vote), Commit: new(group.commit)}
+}
+
+// PrefetchAppend announces that a batch will append to the group.
+func (group *Group) PrefetchAppend() {
+	prefetch.Append(&group.locations, 1)
+	prefetch.Append(&group.cached, 1)
 }
 
 // GetMetadata returns the metadata, which the caller must not modify.

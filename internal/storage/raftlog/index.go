@@ -16,7 +16,7 @@ import (
 // A log grows to gigabytes while a peer is absent, and recovery needs none of those entries' data. A sealed file that
 // is far from the end of the log therefore gets an index: its records, with the location of each entry's data in place
 // of that data. An index is a cache. It is never synced, and recovery reads the file itself unless the index is whole
-// and names the frame that really ends the file. A log of the usual length has no index.
+// and names the frame that really ends the file.
 const (
 	indexSuffix  = ".index"
 	indexVersion = 1
@@ -42,7 +42,7 @@ func (log *Log) writeNextIndex() error {
 		return nil
 	}
 	log.indexedNumber = due[0].number
-	index, err := buildIndex(due[0])
+	index, err := due[0].takeIndex()
 	if errors.Is(err, ErrDamaged) {
 		return log.recordFailure(fmt.Errorf("file %d: %w", due[0].number, err))
 	} else if err != nil {
@@ -59,43 +59,60 @@ func (log *Log) writeNextIndex() error {
 	return errors.Join(err, handle.Close())
 }
 
-func buildIndex(file *logFile) ([]byte, error) {
+// indexBuilder takes the frames of one file in order.
+type indexBuilder struct {
+	index, location []byte
+	isComplete      bool
+}
+
+func (b *indexBuilder) addFrame(header frameHeader, offset int64, payload []byte) (err error) {
+	if offset == fileHeaderBytes {
+		b.index = make([]byte, indexHeaderBytes)
+		header.encodeTo(b.index[indexFieldBytes:])
+	}
+	for end := offset + frameHeaderBytes + int64(len(payload)); len(payload) > 0; {
+		var change record
+		change, payload, err = decodeRecord(payload)
+		if err != nil {
+			return fmt.Errorf("%w: frame at offset %d: %w", ErrDamaged, offset, err)
+		}
+		if size := len(change.data); change.kind == kindEntry {
+			b.location = wire.AppendUvarints(b.location[:0], uint64(end)-uint64(len(payload)+size), uint64(size), uint64(computeDataChecksum(change.data)))
+			change.data = b.location
+		}
+		b.index = appendRecord(b.index, &change)
+	}
+	if b.isComplete = header.sealed; b.isComplete {
+		putFields(b.index, indexVersion, header.salt, uint64(offset))
+		header.encodeTo(b.index[indexFieldBytes+frameHeaderBytes:])
+		b.index = append(b.index, make([]byte, 8)...)
+		putTrailingChecksum(b.index)
+	}
+	return nil
+}
+
+// takeIndex returns the index of a sealed file. It reads the file unless that was indexed while it was written.
+func (file *logFile) takeIndex() ([]byte, error) {
+	if builder := file.indexBuilder; builder != nil {
+		file.indexBuilder = nil
+		return builder.index, nil
+	}
 	var window fileWindow
 	if err := window.selectFile(file.handle); err != nil {
 		return nil, err
 	}
-	index := make([]byte, indexHeaderBytes)
-	var location []byte
-	for offset := int64(fileHeaderBytes); ; {
+	var builder indexBuilder
+	for offset := int64(fileHeaderBytes); !builder.isComplete; {
 		header, payload, err := window.readDurableFrame(offset, file.salt)
+		if err == nil {
+			err = builder.addFrame(header, offset, payload)
+		}
 		if err != nil {
 			return nil, err
 		}
-		if offset == fileHeaderBytes {
-			header.encodeTo(index[indexFieldBytes:])
-		}
-		end := offset + frameHeaderBytes + int64(len(payload))
-		for len(payload) > 0 {
-			var change record
-			change, payload, err = decodeRecord(payload)
-			if err != nil {
-				return nil, fmt.Errorf("%w: frame at offset %d: %w", ErrDamaged, offset, err)
-			}
-			if size := len(change.data); change.kind == kindEntry {
-				location = wire.AppendUvarints(location[:0], uint64(end)-uint64(len(payload)+size), uint64(size), uint64(computeDataChecksum(change.data)))
-				change.data = location
-			}
-			index = appendRecord(index, &change)
-		}
-		if header.sealed {
-			putFields(index, indexVersion, file.salt, uint64(offset))
-			header.encodeTo(index[indexFieldBytes+frameHeaderBytes:])
-			index = append(index, make([]byte, 8)...)
-			putTrailingChecksum(index)
-			return index, nil
-		}
-		offset = end
+		offset += frameHeaderBytes + int64(len(payload))
 	}
+	return builder.index, nil
 }
 
 // readIndex returns nil unless file has a valid index.

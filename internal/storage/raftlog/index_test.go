@@ -95,3 +95,25 @@ func TestVerifyFileFindsDamageThatNothingReads(t *testing.T) {
 	_, err = Open(newTestConfig(fs, markerFS))
 	require.ErrorIs(t, err, ErrDamaged)
 }
+
+func TestFileThatBypassesThePageCacheIsIndexedWithoutReads(t *testing.T) {
+	fs, markerFS := vfs.NewMem(), vfs.NewMem()
+	readCount := 0
+	countingFS := errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount++
+		}
+		return nil
+	}))
+	paths := writeIndexedLog(t, countingFS, markerFS)
+	require.Zero(t, readCount)
+
+	log := openLog(t, newTestConfig(fs, markerFS))
+	for _, file := range log.files[:len(paths)] {
+		expected, err := file.takeIndex()
+		require.NoError(t, err)
+		actual, err := fs.UnsafeGetFileDataBuffer(log.getPath(file.number, indexSuffix))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}

@@ -55,6 +55,7 @@ type Log struct {
 	failure      error // permanent
 	closed       bool
 	groups       []*Group // sorted by id
+	groupsByID   map[GroupID]*Group
 	nodeMetadata []byte
 	markerRecord markerRecord
 	// files is never empty while the log is open. The last is the active file.
@@ -81,11 +82,13 @@ func (log *Log) GetGroup(id GroupID) *Group {
 }
 
 func (log *Log) getGroupLocked(id GroupID) *Group {
-	index, found := slices.BinarySearchFunc(log.groups, id, func(group *Group, id GroupID) int { return cmp.Compare(group.id, id) })
-	if !found {
-		log.groups = slices.Insert(log.groups, index, &Group{log: log, id: id})
+	group := log.groupsByID[id]
+	if group == nil {
+		group = &Group{log: log, id: id}
+		index, _ := slices.BinarySearchFunc(log.groups, id, func(group *Group, id GroupID) int { return cmp.Compare(group.id, id) })
+		log.groups, log.groupsByID[id] = slices.Insert(log.groups, index, group), group
 	}
-	return log.groups[index]
+	return group
 }
 
 // ListGroups returns the groups that have records and were not removed, in order.

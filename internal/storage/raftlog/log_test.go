@@ -271,3 +271,21 @@ func TestLargeGroupIsCopiedForwardOnlyInAnOverdueLog(t *testing.T) {
 	require.Greater(t, log.Stats().WrittenBytes, uint64(overdueRetentionFactor*config.RetentionBytes))
 	require.NoError(t, log.Close())
 }
+
+func TestGroupWithManyEvictedEntriesIsNotCopiedForward(t *testing.T) {
+	for entryCount, isCopied := range map[int]bool{maxRewriteReadCount: true, maxRewriteReadCount + 1: false} {
+		fs := vfs.NewMem()
+		config := newTestConfig(fs, fs)
+		config.MaxFileBytes, config.RetentionBytes = 1<<20, 40<<20
+		log := openLog(t, config)
+		writeEntries(t, log, 1, entryCount)
+		for log.Stats().WrittenBytes < 8<<20 {
+			writeEntries(t, log, 2, 500)
+			last, _ := log.GetGroup(2).LastIndex()
+			var batch Batch
+			batch.Truncate(2, last)
+			require.NoError(t, log.Write(&batch))
+		}
+		require.Equal(t, isCopied, log.Stats().RewrittenBytes > 0, "%d entries", entryCount)
+	}
+}

@@ -29,7 +29,10 @@ const (
 	maxRewriteBytes        = 4 << 20
 	maxOverdueRewriteBytes = 64 << 20
 	overdueRetentionFactor = 3
-	maintenanceRetryDelay  = time.Second
+	// maxRewriteReadCount bounds the evicted entries of a rewrite that is not overdue. Each takes a read of the device, and
+	// groups with more are busy, so their next flush releases the file.
+	maxRewriteReadCount   = 256
+	maintenanceRetryDelay = time.Second
 )
 
 // freeFile is a released file that waits to be recycled.
@@ -136,8 +139,10 @@ func (log *Log) prepareNextFile() error {
 
 	freePath, recycled := log.getPath(active.number+1, freeSuffix), false
 	for len(log.freeFiles) > 0 && !recycled {
-		free := log.freeFiles[0]
-		log.freeFiles = log.freeFiles[1:]
+		// The latest, so that a cache below the filesystem sees as few distinct blocks as possible.
+		last := len(log.freeFiles) - 1
+		free := log.freeFiles[last]
+		log.freeFiles = log.freeFiles[:last]
 		recycled = free.size >= capacity/2 && free.size <= 2*capacity
 		if recycled {
 			freePath = log.getPath(free.number, freeSuffix)
@@ -229,17 +234,21 @@ func (log *Log) selectRewrites() []*Group {
 	}
 	var selected []*Group
 	var selectedBytes, liveBytes int64
+	readCount := 0
 	for _, group := range log.groups {
 		liveBytes += group.liveBytes
 		if group.hasEntryBefore(log.files[1].startPosition + 1) {
 			selected = append(selected, group)
 			selectedBytes += group.liveBytes
+			readCount += len(group.locations) - len(group.cached)
 		}
 	}
 	retainedBytes := log.getRetainedBytesLocked()
 	limit := int64(maxRewriteBytes)
 	if retainedBytes > overdueRetentionFactor*log.config.RetentionBytes || log.config.IsDiskLow != nil && log.config.IsDiskLow() {
 		limit = maxOverdueRewriteBytes
+	} else if readCount > maxRewriteReadCount {
+		return nil
 	}
 	if liveBytes > retainedBytes/2 || selectedBytes > min(retainedBytes/16, limit) {
 		return nil

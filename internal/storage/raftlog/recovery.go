@@ -23,6 +23,7 @@ func Open(config Config) (*Log, error) {
 		return nil, fmt.Errorf("open write-ahead log: Directory %q and MarkerPath %q must not be empty", config.Directory, config.MarkerPath)
 	}
 	log := &Log{
+		groupsByID:        map[GroupID]*Group{},
 		config:            config.applyDefaults(),
 		syncSignal:        make(chan struct{}, 1),
 		maintenanceSignal: make(chan struct{}, 1),

@@ -177,6 +177,7 @@ func FuzzReplay(f *testing.F) {
 		f.Add(appendRecord(nil, &change))
 	}
 	f.Add(appendRecord(nil, &record{kind: kindReset, index: math.MaxUint64}))
+	f.Add([]byte("0"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		config := newTestConfig(vfs.NewMem(), vfs.NewMem())
 		log := openLog(t, config)

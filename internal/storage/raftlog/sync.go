@@ -57,6 +57,10 @@ func (log *Log) syncPendingLocked() error {
 	for _, done := range frame.callbacks {
 		done(err)
 	}
+	if needsWrite && err == nil && file.indexBuilder != nil &&
+		file.indexBuilder.addFrame(log.lastFrame.header, log.lastFrame.offset, frame.buffer[frameHeaderBytes:]) != nil {
+		file.indexBuilder = nil // takeIndex then reads the file, and reports the damage.
+	}
 
 	clear(frame.callbacks)
 	log.idleFrame = pendingFrame{callbacks: frame.callbacks[:0]}

@@ -205,16 +205,19 @@ func (f *File) prefetchChunk(offset int64, readCount int) {
 // PrefetchAt has the kernel start to read the two blocks from address on, in a file without streams.
 func (f *File) PrefetchAt(address uint64) { f.prefetchBlocks(address/BlockBytes, 2) }
 
-// prefetchBlocks ignores errors, which the read of the blocks reports.
-func (f *File) prefetchBlocks(number uint64, count int) {
+// prefetchBlocks stops at the end of an extent, and returns the number of blocks. It ignores errors, which their read reports.
+func (f *File) prefetchBlocks(number uint64, maxCount int) int {
 	if f.acquire() != nil {
-		return
+		return 0
 	}
 	defer f.mutex.RUnlock()
-	if first, extentEnd := f.table.findBlocks(number); first < extentEnd {
+	first, extentEnd := f.table.findBlocks(number)
+	count := min(maxCount, extentEnd-first)
+	if count > 0 {
 		start := f.table.getOffset(first)
-		_ = f.handle.Prefetch(start, f.table.getOffset(min(first+count, extentEnd))-start)
+		_ = f.handle.Prefetch(start, f.table.getOffset(first+count)-start)
 	}
+	return count
 }
 
 // readStoredBlock reads the stored form of one block into buffer.

@@ -1,6 +1,10 @@
 package segment
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/symbolcode"
+)
 
 // Location is an offset in a file or stream, and the reader through which to read from it.
 type Location struct {
@@ -56,4 +60,22 @@ func (l Location) Read(destination []byte) error {
 		l.offset, destination = l.offset+uint64(count), destination[count:]
 	}
 	return nil
+}
+
+// ReadCode is Read, except that it does not decode a value that consists of coded pieces. It then returns their table, and
+// the length of their codes at the start of destination.
+func (l Location) ReadCode(destination []byte) (table *symbolcode.Table, codeLength int, _ error) {
+	for next, end := l, l.offset+uint64(len(destination)); next.offset < end; {
+		block, offset, err := next.getBlock()
+		if err != nil || block.table == nil || table != nil && table != block.table {
+			return nil, 0, l.Read(destination)
+		}
+		found := block.findPiece(offset)
+		next.offset += uint64(found.length)
+		if found.start != offset || next.offset > end || len(found.code) == found.length {
+			return nil, 0, l.Read(destination)
+		}
+		table, codeLength = block.table, codeLength+copy(destination[codeLength:], found.code)
+	}
+	return table, codeLength, nil
 }

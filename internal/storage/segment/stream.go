@@ -40,6 +40,9 @@ type StreamFormat struct {
 	HasValues bool
 }
 
+// AddressFormat lets a StreamReader scan a file without streams. An offset is then an address.
+var AddressFormat = StreamFormat{BlockBytes: BlockBytes}
+
 func (f StreamFormat) getBlockNumber(index uint64) uint64 { return uint64(f.ID)<<streamShift | index }
 
 // Stream appends to one stream of a Writer. Use either Append or AppendBlock on it.
@@ -193,11 +196,14 @@ type StreamReader struct {
 	window      []byte
 	windowStart uint64
 	windowEnds  []int
+
+	plan readPlan
 }
 
 // Reset selects a stream and keeps the reader's memory.
 func (r *StreamReader) Reset(file *File, format StreamFormat, usage *StreamUsage) {
 	r.file, r.format, r.usage, r.hasBlock, r.windowEnds = file, format, usage, false, r.windowEnds[:0]
+	r.plan.reset()
 }
 
 // Prefetch has the kernel start to read count blocks from index on, unless the reader has the first.
@@ -226,12 +232,14 @@ func (r *StreamReader) selectBlock(index uint64) (err error) {
 	r.hasBlock, r.blockIndex = false, index
 	number, blockCount := r.format.getBlockNumber(index), uint64(len(r.windowEnds))
 	if index-r.windowStart >= blockCount {
-		maxBytes := 0
-		if blockCount > 0 && index-r.windowStart <= blockCount+maxReadAheadGap {
-			maxBytes = min(len(r.window)*5/2, maxReadAheadBytes)
+		limit := blockLimit{math.MaxInt, 0}
+		if plannedCount := r.plan.countBlocksFrom(index); plannedCount > 0 {
+			limit = blockLimit{plannedCount, maxReadAheadBytes}
+		} else if blockCount > 0 && index-r.windowStart <= blockCount+maxReadAheadGap {
+			limit.storedBytes = min(len(r.window)*5/2, maxReadAheadBytes)
 		}
 		r.windowStart = index
-		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, blockLimit{math.MaxInt, maxBytes}, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
+		r.window, r.windowEnds, err = r.file.readStoredBlocks(number, limit, r.usage.IsScan, r.window[:0], r.windowEnds[:0])
 		if err != nil {
 			r.windowEnds = r.windowEnds[:0]
 			return err

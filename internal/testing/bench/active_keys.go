@@ -104,6 +104,6 @@ func popOrAllocate[T any](free *[]*T) *T {
 	}
 	item := (*free)[last]
 	*free = (*free)[:last]
-	prefetch.Write((*free)[:last+1][max(last-2, 0)])
+	prefetch.Write((*free)[:last+1][max(last-4, 0)])
 	return item
 }

@@ -47,7 +47,7 @@ func (o *CommandOptions) AddFlags(flags *pflag.FlagSet) {
 }
 
 // Execute runs o.Workload and prints the result. The command line must be this process's, since
-// the writer process repeats it.
+// its child processes repeat it.
 func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON bool) (err error) {
 	options := o.Options
 	if setup := os.Getenv(writerSetupVariable); setup != "" {
@@ -56,8 +56,11 @@ func (o *CommandOptions) Execute(command *cobra.Command, driver Driver, isJSON b
 	if !o.IsQuiet {
 		options.Progress = command.ErrOrStderr()
 	}
-	options.WriterArgv = slices.Clone(os.Args)
-	options.WriterArgv[0], err = os.Executable()
+	if setup := os.Getenv(workerSetupVariable); setup != "" {
+		return serveWorker(command.Context(), driver, setup, options.Progress)
+	}
+	options.ChildArgv = slices.Clone(os.Args)
+	options.ChildArgv[0], err = os.Executable()
 	if err != nil {
 		return err
 	}

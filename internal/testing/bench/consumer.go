@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,8 @@ const (
 	writeBackDetail         = "write_back_count"
 	receiptInterval         = 100
 	convergencePollInterval = 2 * time.Millisecond
+	// maxStartingSpreadCount bounds the consumers that read their first snapshots at once, if each has one of every shard.
+	maxStartingSpreadCount = 500
 )
 
 // consumerSpec describes a consumer.
@@ -105,7 +108,7 @@ func (r *run) addConsumer(spec consumerSpec) *consumer {
 func (c *consumer) connect(ctx context.Context) error {
 	r := c.run
 	ctx, cancel := context.WithCancel(ctx)
-	options := ConnectOptions{Group: c.consumerGroup, UsesHTTP: c.class == classHTTPDisplay, OnStreamEnd: func(byServer bool) {
+	options := ConnectOptions{Group: c.consumerGroup, UsesHTTP: c.class == classHTTPDisplay, PrefersZone: r.options.ZoneCount > 0, OnStreamEnd: func(byServer bool) {
 		if c.gate != nil || ctx.Err() != nil {
 			return
 		}
@@ -285,11 +288,18 @@ func (r *run) synchronizeConsumers(ctx context.Context, consumers []*consumer) e
 // startConsumers connects new consumers and waits for their snapshots.
 func (r *run) startConsumers(ctx context.Context, consumers []*consumer) error {
 	r.setStage("starting %d consumers", len(consumers))
-	if err := connectConsumers(ctx, consumers); err != nil {
-		return err
+	batchSize := max(len(consumers), 1)
+	if r.options.SpreadDisplays {
+		batchSize = max(maxStartingSpreadCount/r.options.WorkerCount, 1)
 	}
-	if err := r.waitForConsumers(ctx, consumers, r.recorder.getLastGenerations(), findLaggingCopy); err != nil {
-		return fmt.Errorf("snapshots: %w", err)
+	generations := r.recorder.getLastGenerations()
+	for batch := range slices.Chunk(consumers, batchSize) {
+		if err := connectConsumers(ctx, batch); err != nil {
+			return err
+		}
+		if err := r.waitForConsumers(ctx, batch, generations, findLaggingCopy); err != nil {
+			return fmt.Errorf("snapshots: %w", err)
+		}
 	}
 	return r.synchronizeConsumers(ctx, consumers)
 }

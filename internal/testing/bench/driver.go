@@ -87,6 +87,8 @@ type ConnectOptions struct {
 	UsesHTTP bool
 	// Dial, if set, must open all of the connection's sockets.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// PrefersZone makes the connection read from one zone. Such connections take the zones in turn.
+	PrefersZone bool
 	// OnStreamEnd, if set, is called when a subscription's stream ends. byServer is false if the
 	// client ended it, for example because it had fallen silent.
 	OnStreamEnd func(byServer bool)
@@ -117,6 +119,19 @@ type Usage struct {
 	MaxRSSBytes int64
 	// RestartCount is the cumulative number of node restarts that reset a part of CPUTime.
 	RestartCount int64
+}
+
+// NodeMetricsReader is a Store whose nodes add figures to the timeline.
+type NodeMetricsReader interface {
+	// ReadNodeMetrics returns, by address, those of the nodes that answer before ctx ends. A large cluster may be sampled.
+	ReadNodeMetrics(ctx context.Context) map[string]NodeMetrics
+}
+
+// NodeMetrics is the state of one node.
+type NodeMetrics struct {
+	StartTimeSeconds, QueueingDelaySeconds, CatchUpCoreLimit float64
+	// These are cumulative since StartTimeSeconds.
+	LogSyncSeconds, LogSyncCount, WrittenBytes, RefusedWriteCount, ElectionCount float64
 }
 
 // Cluster controls a store's processes. Nodes are named by index.

@@ -32,11 +32,12 @@ func (t *fingerprintTable) getEntry(number uint32) *uint64 {
 	if t.stride > 1 { // A division takes as long as hashing the key.
 		index /= t.stride
 	}
-	page := &t.pages[index/pageEntries]
-	if page.Load() == nil {
-		page.CompareAndSwap(nil, new([pageEntries]uint64))
+	// The explicit test replaces the compiler's, which reads the page and waits for that cache miss.
+	for slot := &t.pages[index/pageEntries]; ; slot.CompareAndSwap(nil, new([pageEntries]uint64)) {
+		if page := slot.Load(); page != nil {
+			return &page[index%pageEntries]
+		}
 	}
-	return &page.Load()[index%pageEntries]
 }
 
 // cloneTable must not run concurrently with a change to t.

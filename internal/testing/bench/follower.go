@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -49,17 +48,18 @@ type follower struct {
 	table         *fingerprintTable
 	copies        map[uint32]*shardCopy
 
-	mutex sync.Mutex // Guards the fields below, and is held while a batch changes the table.
-	// records is parallel to the changes of the current batch.
-	records []changedRecord
+	// mutex is held while a batch changes the table.
+	mutex sync.Mutex
 }
 
-// changedRecord is what a follower computes of a change before it reads its table.
-type changedRecord struct {
-	// entry is nil if the key must have none.
-	entry *uint64
-	// fingerprint is 0 for a delete.
-	keyHash, fingerprint uint64
+const changedRecordCount = 64
+
+// changedRecords is what a follower computes of some changes before it reads its table.
+type changedRecords struct {
+	// An entry is nil if its key must have none.
+	entries [changedRecordCount]*uint64
+	// A fingerprint is 0 for a delete.
+	keyHashes, fingerprints [changedRecordCount]uint64
 }
 
 // followChanges runs until ctx ends. afterBatch may be nil.
@@ -143,38 +143,45 @@ func (f *follower) applyBatch(batch *client.Batch) error {
 }
 
 func (f *follower) applyChanges(state *shardCopy, batch *client.Batch) {
-	f.prepareRecords(batch.Changes)
-	for index := range batch.Changes {
-		change := &batch.Changes[index]
-		if index > 0 && f.run.info.HasNetDiffs && bytes.Compare(batch.Changes[index-1].Key, change.Key) >= 0 {
-			f.reportViolation(batch, "key %q follows key %q", change.Key, batch.Changes[index-1].Key)
-		}
-		if problem := f.applyChange(state, change, &f.records[index]); problem != "" {
-			f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
+	var records changedRecords
+	for start := 0; start < len(batch.Changes); start += changedRecordCount {
+		changes := batch.Changes[start:min(start+changedRecordCount, len(batch.Changes))]
+		f.prepareRecords(changes, &records)
+		for index := range changes {
+			change := &changes[index]
+			if previous := start + index - 1; previous >= 0 && f.run.info.HasNetDiffs && bytes.Compare(batch.Changes[previous].Key, change.Key) >= 0 {
+				f.reportViolation(batch, "key %q follows key %q", change.Key, batch.Changes[previous].Key)
+			}
+			if problem := f.applyChange(state, change, &records, index); problem != "" {
+				f.reportViolation(batch, "%s of key %q: %s", change.Kind, change.Key, problem)
+			}
 		}
 	}
 }
 
-// prepareRecords sets f.records. Each table entry is a cache miss, which passes while the values are hashed.
-func (f *follower) prepareRecords(changes []client.Change) {
-	f.records = slices.Grow(f.records[:0], len(changes))[:len(changes)]
+// prepareRecords fills records. Each table entry misses the cache and the TLB. Those misses overlap if one short loop starts them
+// all, and pass while the values are hashed.
+func (f *follower) prepareRecords(changes []client.Change, records *changedRecords) {
 	for index := range changes {
-		change, record := &changes[index], changedRecord{}
-		number, ok := f.run.data.ParseKey(change.Key)
+		records.entries[index] = nil
+		number, ok := f.run.data.ParseKey(changes[index].Key)
 		if ok && number < maxKeyNumber && (f.group == dataset.AllKeys || f.run.data.GetGroup(number) == f.group) {
-			record.entry = f.table.getEntry(number)
-			prefetch.Read(record.entry)
+			records.entries[index] = f.table.getEntry(number)
 		}
-		if record.keyHash = xxhash.Sum64(change.Key); change.Kind != client.ChangeDelete {
-			record.fingerprint = computeFingerprint(record.keyHash, change.Value)
+	}
+	prefetch.ReadEach(records.entries[:len(changes)], 1)
+	for index := range changes {
+		change := &changes[index]
+		records.keyHashes[index], records.fingerprints[index] = xxhash.Sum64(change.Key), 0
+		if change.Kind != client.ChangeDelete {
+			records.fingerprints[index] = computeFingerprint(records.keyHashes[index], change.Value)
 		}
-		f.records[index] = record
 	}
 }
 
-// applyChange returns what is wrong with change, or "".
-func (f *follower) applyChange(state *shardCopy, change *client.Change, record *changedRecord) (problem string) {
-	entry, after := record.entry, record.fingerprint
+// applyChange returns what is wrong with change, which is at index of records, or "".
+func (f *follower) applyChange(state *shardCopy, change *client.Change, records *changedRecords, index int) (problem string) {
+	entry, after := records.entries[index], records.fingerprints[index]
 	if entry == nil {
 		if _, ok := f.run.data.ParseKey(change.Key); !ok {
 			return "" // A write-back, or data that was in the store before this run.
@@ -191,7 +198,7 @@ func (f *follower) applyChange(state *shardCopy, change *client.Change, record *
 		return "the copy does not have the key"
 	case before == after && f.run.info.HasNetDiffs:
 		return "the value did not change"
-	case f.oldValues && before != 0 && before != computeFingerprint(record.keyHash, change.OldValue):
+	case f.oldValues && before != 0 && before != computeFingerprint(records.keyHashes[index], change.OldValue):
 		return "the old value is not the one in the copy"
 	}
 	return ""

@@ -38,9 +38,12 @@ func Merge(results []*Result) (*Result, error) {
 // addWorker keeps m's details, which describe the servers that all workers share, except that it takes the
 // longest of the workers' times and the sum of their keys.
 func (m *Measurement) addWorker(other *Measurement) {
-	for index, phase := range other.Phases {
-		if index < len(m.Phases) {
-			m.Phases[index].merge(phase)
+	// A worker lacks the phases that a failure of its step has skipped.
+	unmatched := slices.Clone(m.Phases)
+	for _, phase := range other.Phases {
+		if index := slices.IndexFunc(unmatched, func(own *phaseMeasurement) bool { return own.Name == phase.Name }); index >= 0 {
+			unmatched[index].merge(phase)
+			unmatched = slices.Delete(unmatched, index, index+1)
 		} else {
 			m.Phases = append(m.Phases, phase)
 		}
@@ -48,7 +51,7 @@ func (m *Measurement) addWorker(other *Measurement) {
 	for name, value := range other.Details {
 		if _, found := m.Details[name]; !found || strings.HasSuffix(name, "_seconds") {
 			m.Details[name] = max(m.Details[name], value)
-		} else if strings.HasSuffix(name, keyCountFigure) || name == writeBackDetail {
+		} else if strings.HasSuffix(name, keyCountFigure) || name == writeBackDetail || name == reorderedDetail {
 			m.Details[name] += value
 		}
 	}
@@ -63,6 +66,7 @@ func (m *Measurement) addWorker(other *Measurement) {
 	m.PeakRSSBytes = max(m.PeakRSSBytes, other.PeakRSSBytes)
 	m.Violations = append(m.Violations, other.Violations...)
 	m.Failures = append(m.Failures, other.Failures...)
+	m.StepFailures = append(m.StepFailures, other.StepFailures...)
 	m.WorkerIndexes = append(m.WorkerIndexes, other.WorkerIndexes...)
 	m.WriterDigests = append(m.WriterDigests, other.WriterDigests...)
 	m.ForeignCopies = append(m.ForeignCopies, other.ForeignCopies...)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -27,7 +28,7 @@ type Options struct {
 	RunID uint32
 
 	RecordCount, ConsumerCount, WriterCount int
-	NodeCount, ShardCount                   int
+	NodeCount, ShardCount, ZoneCount        int
 	ValueBytes                              int
 	Incompressible, BinaryKeys              bool
 	DeleteHeavy, PartitionedWriters         bool
@@ -55,6 +56,8 @@ type Options struct {
 	ProfileDirectory string
 	// ConvergenceTimeout bounds each wait for consumers or for the cluster.
 	ConvergenceTimeout time.Duration
+	// TimelineInterval is the length of an Interval, or 0 for the default.
+	TimelineInterval time.Duration
 	// RunTimeout, if positive, bounds a run, or each trial of a search for the capacity.
 	RunTimeout time.Duration
 
@@ -63,8 +66,8 @@ type Options struct {
 	// HealTime, if set, is when the operator of an existing cluster heals a fault that follows the steady phase.
 	HealTime time.Time
 
-	// WriterArgv starts a process that calls serveWriters. Without it, all writes are sent from this one.
-	WriterArgv []string
+	// ChildArgv starts a process that calls serveWriters or serveWorker. Without it, the whole load is sent from this one.
+	ChildArgv []string
 	// Progress receives a line per second. It may be nil.
 	Progress io.Writer `json:"-"`
 }
@@ -83,6 +86,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ConsumerCount, "consumers", 0, "number of consumers (default: the workload's, scaled)")
 	flags.IntVar(&o.WriterCount, "writers", 0, "number of writers of each worker, each with its own client (default: the workload's)")
 	flags.IntVar(&o.NodeCount, "nodes", 0, "number of nodes to start (default: the workload's)")
+	flags.IntVar(&o.ZoneCount, "zones", 0, "divide the nodes and the consumers among this many zones; each consumer reads from its own")
 	flags.IntVar(&o.ShardCount, "shards", 0, "number of shards to create (default: the workload's)")
 	flags.IntVar(&o.ValueBytes, "value-size", 0, "size of every value in bytes (default: 150 to 400, mean 250)")
 	flags.BoolVar(&o.Incompressible, "incompressible", false, "write random bytes instead of JSON")
@@ -102,17 +106,18 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Hours, "hours", 1, "real-size: hours of writes that age the shards; beyond 24, history expires")
 	flags.IntVar(&o.WritesPerRoot, "writes-per-root", realWritesPerRoot, "real-size: writes between two roots of a shard in the last hour; 0 is faster, and leaves few roots")
 	flags.DurationVar(&o.SettleTimeout, "settle-timeout", time.Minute, "real-size: longest wait for the nodes' merges, after the load and after each quarter of the last hour")
-	flags.StringSliceVar(&o.Steps, "steps", nil, "real-size: any of "+strings.Join(listRealSizeSteps(), ", ")+" (default: all that are possible)")
-	flags.Float64Var(&o.PeakRate, "peak-rate", 0, "real-size: writes per second in the steps steady, node-loss and restart (default: --rate)")
+	flags.StringSliceVar(&o.Steps, "steps", nil, "real-size: any of "+strings.Join(listRealSizeSteps(), ", ")+", in the order given (default: all that are possible)")
+	flags.Float64Var(&o.PeakRate, "peak-rate", 0, "real-size: writes per second in the steps steady, node-loss, zone-loss and restart (default: --rate)")
 	flags.Float64SliceVar(&o.CapacityRates, "capacity-rates", nil, "real-size: rates that the step capacity offers in turn")
 	flags.BoolVar(&o.HasOperator, "operator", false, "real-size with --endpoints: announce evictions and faults, which you carry out; see docs/benchmarks.md")
-	flags.Uint32Var(&o.RunID, "run-id", o.RunID, "number in the run's keys, which all workers of real-size must share (default: from the time)")
+	flags.Uint32Var(&o.RunID, "run-id", o.RunID, "number in the run's keys, which all workers must share (default: from the time)")
 	flags.BoolVar(&o.FindCapacity, "find-capacity", false, "peak: search for the highest rate that passes, starting at --rate")
 	flags.StringVar(&o.ProfileDirectory, "profile-dir", "", "save CPU profiles of the nodes and the load generator here")
 	flags.DurationVar(&o.ConvergenceTimeout, "convergence-timeout", 5*time.Minute, "longest wait for consumers to catch up or the cluster to recover")
+	flags.DurationVar(&o.TimelineInterval, "timeline-interval", 0, "time between two rows of a phase's timeline (default: a fifteenth of --duration, and at least 2s)")
 	flags.DurationVar(&o.RunTimeout, "run-timeout", 0, "fail a run after this long, and report its figures so far (default: none)")
 	flags.IntVar(&o.WorkerIndex, "worker-index", 0, "which of the --worker-count load processes this is, from 0")
-	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load")
+	flags.IntVar(&o.WorkerCount, "worker-count", 1, "number of processes that share the load; without --endpoints, peak starts them itself")
 	flags.TimeVar(&o.StartTime, "start-time", time.Time{}, []string{time.RFC3339}, "when all workers start the load, in RFC 3339; leave time to write the records")
 	flags.TimeVar(&o.HealTime, "heal-time", time.Time{}, []string{time.RFC3339}, "large-cluster with --endpoints: when you heal a fault that you inject after the steady phase")
 }
@@ -132,6 +137,7 @@ func (o *Options) validate() error {
 		{"warm-up in seconds", o.WarmUp.Seconds(), 0, 1e6},
 		{"convergence-timeout in seconds", o.ConvergenceTimeout.Seconds(), 0.1, 1e6},
 		{"run-timeout in seconds", o.RunTimeout.Seconds(), 0, 1e6},
+		{"timeline-interval in seconds", cmp.Or(o.TimelineInterval, time.Second).Seconds(), 0.1, 1e6},
 		{"records", float64(o.RecordCount), 0, maxKeyNumber / 2},
 		{"consumers", float64(o.ConsumerCount), 0, dataset.MaxDepotCount},
 		{"writers", float64(o.WriterCount), 0, 4096},
@@ -142,6 +148,7 @@ func (o *Options) validate() error {
 		{"peak-rate", o.PeakRate, 0, 1e8},
 		{"overload-rate", o.OverloadRate, 0, 1e8},
 		{"nodes", float64(o.NodeCount), 0, 2000},
+		{"zones", float64(o.ZoneCount), 0, 2000},
 		{"shards", float64(o.ShardCount), 0, wire.MaxShardCount},
 		{"history-multiple", float64(o.HistoryMultiple), 0, 1000},
 		{"worker-count", float64(o.WorkerCount), 1, 1000},
@@ -166,7 +173,10 @@ func (o *Options) validate() error {
 	if spreadWorkloads := []string{"peak", "storm", "failover", "large-cluster"}; o.SpreadDisplays && !slices.Contains(spreadWorkloads, o.Workload) {
 		return newOptionError("--spread-displays applies to %v, not to %s", spreadWorkloads, o.Workload)
 	}
-	for _, step := range o.Steps {
+	for index, step := range o.Steps {
+		if slices.Contains(o.Steps[:index], step) {
+			return newOptionError("--steps has %q twice", step)
+		}
 		if !slices.Contains(listRealSizeSteps(), step) {
 			return newOptionError("--steps has %q, expected any of %v", step, listRealSizeSteps())
 		}
@@ -182,9 +192,8 @@ func (o *Options) validate() error {
 	if !o.HealTime.IsZero() && (o.Workload != "large-cluster" || o.StartTime.IsZero() || !o.HealTime.After(o.StartTime)) {
 		return newOptionError("--heal-time needs the workload large-cluster and an earlier --start-time")
 	}
-	isTimed := !o.StartTime.IsZero() && !o.FindCapacity && (o.Workload == "peak" || o.Workload == "large-cluster")
-	if o.WorkerCount > 1 && !isTimed && o.Workload != "real-size" {
-		return newOptionError("--worker-count %d needs the workload real-size, or --start-time and peak or large-cluster, without --find-capacity", o.WorkerCount)
+	if o.WorkerCount > 1 && (o.FindCapacity || !slices.Contains([]string{"peak", "large-cluster", "real-size"}, o.Workload)) {
+		return newOptionError("--worker-count %d needs the workload peak, large-cluster or real-size, without --find-capacity", o.WorkerCount)
 	}
 	if o.FindCapacity && o.Workload != "peak" {
 		return newOptionError("--find-capacity applies to peak, not to %s", o.Workload)

@@ -52,6 +52,7 @@ type phaseMeasurement struct {
 	UnsentCount         uint64                          `json:"unsent_count"`
 	ServerCPUSeconds    float64                         `json:"server_cpu_seconds"`
 	GeneratorCPUSeconds float64                         `json:"generator_cpu_seconds"`
+	Intervals           []Interval                      `json:"timeline"`
 
 	index   phaseIndex
 	startUs int64
@@ -87,6 +88,9 @@ func (p *phaseMeasurement) merge(other *phaseMeasurement) {
 	p.ServerCPUSeconds = max(p.ServerCPUSeconds, other.ServerCPUSeconds)
 	p.UnsentCount += other.UnsentCount
 	p.GeneratorCPUSeconds += other.GeneratorCPUSeconds
+	for index := range min(len(p.Intervals), len(other.Intervals)) {
+		p.Intervals[index].merge(&other.Intervals[index])
+	}
 }
 
 func readProcessCPUTime() time.Duration {
@@ -116,7 +120,13 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	usage := make(chan Usage, 1)
 	go func() { usage <- r.readUsage(ctx) }()
 	generatorTime := r.readGeneratorCPUTime()
+	intervalContext, endIntervals := context.WithCancel(ctx)
+	profiler.Go(func() error {
+		phase.Intervals = r.recordIntervals(intervalContext)
+		return nil
+	})
 	err = action()
+	endIntervals()
 	phase.startUs, phase.Seconds = startUs, float64(r.recorder.getTimeUs()-startUs)/1e6
 	_, switchErr := r.switchLoad(LoadRequest{Rate: r.rate})
 	startUsage := <-usage
@@ -148,13 +158,16 @@ func (r *run) captureProfiles(ctx context.Context, directory string) error {
 	profilers.Go(func() error {
 		return saveOwnProfile(ctx, ProfileRequest{filepath.Join(directory, "generator.pprof"), duration})
 	})
-	if len(r.options.WriterArgv) > 0 {
+	if len(r.options.ChildArgv) > 0 {
 		profilers.Go(func() error {
 			_, err := callWriters[bool](r, "SaveProfile", ProfileRequest{filepath.Join(directory, "writers.pprof"), duration})
 			return err
 		})
 	}
-	return errors.Join(r.store.CaptureProfiles(ctx, directory, duration), profilers.Wait())
+	if r.options.WorkerIndex == 0 { // A node serves one profile at a time.
+		profilers.Go(func() error { return r.store.CaptureProfiles(ctx, directory, duration) })
+	}
+	return profilers.Wait()
 }
 
 // ProfileRequest asks for a CPU profile of the next Duration.

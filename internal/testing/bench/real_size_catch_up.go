@@ -40,11 +40,13 @@ func (s *realSizeRun) timeCatchUp(ctx context.Context, spec phaseSpec, consumers
 		if err := connectConsumers(ctx, consumers); err != nil {
 			return err
 		}
-		if err := s.waitForConsumers(ctx, consumers, generations, findLaggingCopy); err != nil {
-			return err
-		}
+		// After a timeout the figures are lower bounds, without which Merge would report the time of the other workers.
+		err := s.waitForConsumers(ctx, consumers, generations, findLaggingCopy)
 		s.recordSeconds(formatDetailName(spec.Name, "seconds"), start)
 		s.measurement.Details[formatDetailName(spec.Name, keyCountFigure)] = float64(s.deliveredKeyCount.Load() - keyCount)
+		if err != nil {
+			return err
+		}
 		printProgress(&s.options, "%s took %.2f s", spec.Name, time.Since(start).Seconds())
 		if err := s.waitForWorkers(ctx); err != nil {
 			return err
@@ -168,12 +170,9 @@ func (s *realSizeRun) addConsumersAt(getRoots func(index int) shardRoots) {
 	}
 }
 
-// startPeakTraffic connects peak's consumers, unless a storm has, and raises the rate to --peak-rate.
+// startPeakTraffic connects peak's consumers, unless an earlier step has, and raises the rate to --peak-rate. Every
+// worker passes the same barriers, although one whose previous step has failed connects its consumers anew.
 func (s *realSizeRun) startPeakTraffic(ctx context.Context) error {
-	if s.isAtPeak {
-		return nil
-	}
-	s.isAtPeak = true
 	if s.peakConsumers == nil {
 		roots, err := s.listRoots(ctx)
 		if err != nil {
@@ -184,26 +183,40 @@ func (s *realSizeRun) startPeakTraffic(ctx context.Context) error {
 			return err
 		}
 	}
-	s.endStalls = s.stallConsumers(ctx, s.peakConsumers)
-	s.rate = cmp.Or(s.options.PeakRate, s.rate)
-	return errors.Join(s.waitForWorkers(ctx), s.warmUp(ctx))
-}
-
-// stopPeakTraffic undoes startPeakTraffic, if that has run, once its consumers are current.
-func (s *realSizeRun) stopPeakTraffic(ctx context.Context) error {
-	if !s.isAtPeak {
-		return nil
-	}
-	s.isAtPeak, s.rate = false, s.options.Rate
-	s.endStalls()
-	if err := s.synchronizeConsumers(ctx, s.peakConsumers); err != nil {
+	if err := s.waitForWorkers(ctx); err != nil {
 		return err
 	}
+	if !s.isAtPeak {
+		s.isAtPeak, s.rate, s.endStalls = true, cmp.Or(s.options.PeakRate, s.rate), s.stallConsumers(ctx, s.peakConsumers)
+		if err := s.warmUp(ctx); err != nil {
+			return err
+		}
+	}
+	return s.waitForWorkers(ctx)
+}
+
+// stopPeakTraffic disconnects peak's consumers, if any, once they are current.
+func (s *realSizeRun) stopPeakTraffic(ctx context.Context) error {
+	if s.peakConsumers == nil {
+		return nil
+	}
+	s.endStalls()
+	s.setStage("disconnecting %d consumers", len(s.peakConsumers))
+	err := s.synchronizeConsumers(ctx, s.peakConsumers)
+	s.dropPeakConsumers()
+	return errors.Join(err, s.warmUp(ctx))
+}
+
+// dropPeakConsumers undoes startPeakTraffic at once.
+func (s *realSizeRun) dropPeakConsumers() {
+	s.endStalls()
+	// The writes that have arrived keep their latencies.
+	s.recorder.collect()
 	for _, c := range s.peakConsumers {
 		c.stopMeasuring()
 	}
 	disconnectConsumers(s.peakConsumers)
-	return errors.Join(s.waitForWorkers(ctx), s.warmUp(ctx))
+	s.peakConsumers, s.isAtPeak, s.rate = nil, false, s.options.Rate
 }
 
 func (s *realSizeRun) measureSteadyState(ctx context.Context, _ string) error {
@@ -216,7 +229,7 @@ func (s *realSizeRun) measureSteadyState(ctx context.Context, _ string) error {
 // measureCapacity offers each of --capacity-rates in turn. Phases that exceed the bounds do not fail the run.
 func (s *realSizeRun) measureCapacity(ctx context.Context, name string) error {
 	for _, rate := range s.options.CapacityRates {
-		if err := errors.Join(s.startPeakTraffic(ctx), s.waitForWorkers(ctx)); err != nil {
+		if err := s.startPeakTraffic(ctx); err != nil {
 			return err
 		}
 		s.rate = rate

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,7 +40,9 @@ func (s *realSizeRun) runOutage(ctx context.Context, fault outage, whileDown fun
 		restarter.Go(func() error { return wait.SleepOrError(ctx, time.Until(startTime)) })
 	} else {
 		nodes := s.listNodes()
-		if !fault.isTotal {
+		if fault.step == zoneLossStepName {
+			nodes = slices.DeleteFunc(nodes, func(node int) bool { return (node+1)%s.options.ZoneCount != 0 })
+		} else if !fault.isTotal {
 			nodes = nodes[len(nodes)-1:]
 		}
 		s.killNodes(nodes)
@@ -92,10 +95,11 @@ func (s *realSizeRun) waitForReplicas(ctx context.Context, isComplete bool) erro
 
 // measureStorm kills a node, and at once connects all of peak's consumers from roots up to an hour old.
 func (s *realSizeRun) measureStorm(ctx context.Context, name string) error {
-	if err := s.stopPeakTraffic(ctx); err != nil {
-		return err
-	}
-	s.addConsumersAt(func(index int) shardRoots { return s.spreadRoots[index%rootCount] })
+	// The hour ends now, however many writes the earlier steps have made.
+	writeCount := s.countAcknowledgedWrites()
+	s.addConsumersAt(func(index int) shardRoots {
+		return findRootsBefore(s.rootHistory, writeCount-s.hourWriteCount*uint64(rootCount-index%rootCount)/rootCount)
+	})
 	return s.ignoreDisconnects(func() error {
 		if _, err := s.runOutage(ctx, outage{step: name, downtime: 30 * time.Second}, func() error {
 			return s.timeCatchUp(ctx, phaseSpec{Name: name, HasFault: true}, s.peakConsumers, false)
@@ -106,6 +110,7 @@ func (s *realSizeRun) measureStorm(ctx context.Context, name string) error {
 	})
 }
 
+// measureNodeLoss kills a node, or in the step zone-loss all nodes of a zone.
 func (s *realSizeRun) measureNodeLoss(ctx context.Context, name string) error {
 	if err := s.startPeakTraffic(ctx); err != nil {
 		return err
@@ -116,6 +121,12 @@ func (s *realSizeRun) measureNodeLoss(ctx context.Context, name string) error {
 			return err
 		}
 		defer s.recordSeconds(formatDetailName(name, "replicas_seconds"), startTime)
+		// runFaultPhase times the doorbells only once the replicas are current.
+		restartTime := time.Now()
+		if err := s.waitForConsumers(ctx, s.listHealthyConsumers(), s.recorder.getLastGenerations(), findLaggingDoorbell); err != nil {
+			return err
+		}
+		s.recordSeconds(formatDetailName(name, "restart_latest_root_seconds"), restartTime)
 		return s.waitForReplicas(ctx, true)
 	})
 }

@@ -6,7 +6,10 @@ const (
 	// livePhaseName is real-size's phase with live writes alone.
 	livePhaseName       = "live writes"
 	retainedBytesDetail = "retained_bytes_per_write_per_replica"
-	fileCountDetail     = "max_node_file_count"
+	// slowestLoadingWriteDetail fails the run if it exceeds writeBoundSeconds, the timeout of every other write.
+	slowestLoadingWriteDetail = "slowest_loading_write_seconds"
+	writeBoundSeconds         = 60
+	fileCountDetail           = "max_node_file_count"
 	// keyCountFigure ends the details that are summed over the workers.
 	keyCountFigure = "key_count"
 )
@@ -57,11 +60,13 @@ func listRealSizeTargets(result *Result) []Target {
 	}
 	steady := result.findPhase(steadyPhaseName)
 	return append(targets,
-		result.newDetailCeiling("all_shards_seconds", 30),
+		result.newDetailCeiling("all_shards_seconds", 15),
 		result.newDetailCeiling("fleet_snapshot_seconds", 120),
 		result.newDetailCeiling("storm_seconds", 120),
-		newLatencyCeiling("write p99 in the storm", result.findPhase("storm").Write.P99Ms, 100),
-		newLatencyCeiling("steady apply p99", steady.ApplyP99Ms, syncBoundMs),
-		newLatencyCeiling("steady doorbell p99.9", steady.Doorbell.P999Ms, syncBoundMs),
+		newLatencyCeiling("storm write p99", result.findPhase("storm").Write.P99Ms, 2*cmp.Or(steady.Write.P99Ms, result.findPhase(livePhaseName).Write.P99Ms)),
+		newLatencyCeiling("steady write p99", steady.Write.P99Ms, 100),
+		newLatencyCeiling("steady apply p99", steady.ApplyP99Ms, 500),
+		newLatencyCeiling("steady slowest doorbell", steady.Doorbell.MaxMs, syncBoundMs),
+		result.newDetailCeiling("zone_loss_restart_latest_root_seconds", latestRootBoundSeconds),
 	)
 }

@@ -61,12 +61,10 @@ type timeline struct {
 	// firstIndex is the index of entries[0] since the start of the run. Entries before sealedIndex
 	// may have been consumed, so they cannot take more writes.
 	firstIndex, sealedIndex int
-	lastGeneration          uint64
 	observers               []*observer
 }
 
 func (t *timeline) addWrite(write *outcome, startUs int64) {
-	t.lastGeneration = max(t.lastGeneration, write.generation)
 	if write.phase == 0 || len(t.observers) == 0 {
 		return
 	}
@@ -129,10 +127,13 @@ type recorder struct {
 	acknowledgedCount atomic.Uint64
 	slowestDoorbells  *slowestDoorbells
 
-	mutex         sync.Mutex // Guards the fields below.
-	arrivalQueues []*queue[arrival]
-	// applyTimelines start at the scheduled send and are indexed by getTimelineIndex.
-	applyTimelines []timeline
+	mutex           sync.Mutex // Guards the fields below.
+	arrivalQueues   []*queue[arrival]
+	arrivalsByShard [][]arrival
+	// applyTimelines start at the scheduled send and are indexed by getTimelineIndex, like lastGenerations. A timeline is nil
+	// until it has an observer, since spread depots have millions that only other workers observe.
+	applyTimelines  []*timeline
+	lastGenerations []uint64
 	// doorbellTimelines start at the acknowledgement and are indexed by shard.
 	doorbellTimelines []timeline
 	// openTimelines are those with entries. Spread depots have millions of others.
@@ -148,7 +149,9 @@ func newRecorder(indexer timelineIndexer, fetchReport func() WriterReport) *reco
 	shardCount := indexer.shardCount
 	return &recorder{
 		clock: clock{time.Now()}, timelineIndexer: indexer, fetchReport: fetchReport,
-		applyTimelines:         make([]timeline, indexer.countTimelines()),
+		arrivalsByShard:        make([][]arrival, shardCount),
+		applyTimelines:         make([]*timeline, indexer.countTimelines()),
+		lastGenerations:        make([]uint64, indexer.countTimelines()),
 		doorbellTimelines:      make([]timeline, shardCount),
 		lastAcknowledgementUs:  make([]int64, shardCount),
 		firstAcknowledgementUs: make([]int64, shardCount),
@@ -178,7 +181,11 @@ func (r *recorder) addObserver(class consumerClass, group dataset.Group, shard u
 	defer r.mutex.Unlock()
 	line := &r.doorbellTimelines[shard]
 	if class != classDoorbell {
-		line = &r.applyTimelines[r.getTimelineIndex(group, shard)]
+		index := r.getTimelineIndex(group, shard)
+		if r.applyTimelines[index] == nil {
+			r.applyTimelines[index] = new(timeline)
+		}
+		line = r.applyTimelines[index]
 	}
 	added := &observer{timeline: line, shard: shard, class: class, nextIndex: line.firstIndex + len(line.entries)}
 	line.observers = append(line.observers, added)
@@ -202,14 +209,11 @@ func (r *recorder) collect() {
 	// Arrivals are taken first, so that the acknowledgements are at least as recent. An observer remembers only
 	// its latest arrival, so a write that was reported late would be timed by that one, not the first that covered it.
 	for _, arrivals := range r.arrivalQueues {
-		arrivals.takeAll()
-	}
-	r.collectOutcomes()
-	for _, arrivals := range r.arrivalQueues {
-		for _, next := range arrivals.spare {
-			r.recordCoveredWrites(next.observer, next.generation, next.timeUs)
+		for _, next := range arrivals.takeAll() {
+			r.arrivalsByShard[next.observer.shard] = append(r.arrivalsByShard[next.observer.shard], next)
 		}
 	}
+	r.collectOutcomes()
 	r.slowestDoorbells.collect(r.phases, r.getTimeUs())
 	r.openTimelines = slices.DeleteFunc(r.openTimelines, func(line *timeline) bool {
 		line.dropCoveredEntries()
@@ -224,30 +228,49 @@ func (r *recorder) addWrite(line *timeline, write *outcome, startUs int64) {
 	}
 }
 
+func (r *recorder) addAppliedWrite(timelineIndex int, write *outcome) {
+	r.lastGenerations[timelineIndex] = max(r.lastGenerations[timelineIndex], write.generation)
+	if line := r.applyTimelines[timelineIndex]; line != nil {
+		r.addWrite(line, write, write.scheduledUs)
+	}
+}
+
+// collectOutcomes times a shard's arrivals right after its outcomes, while its timelines and histogram are in the cache.
 func (r *recorder) collectOutcomes() {
 	report := r.fetchReport()
 	acknowledgedCount := report.BulkWriteCount
-	for shard, encoded := range report.Outcomes {
-		for next := range decodeOutcomes(encoded) {
-			if phase := r.phases[next.phase]; phase != nil {
-				phase.recordOutcome(&next, r.lastAcknowledgementUs[shard])
-			}
-			if next.kind == outcomeWrite {
-				acknowledgedCount++
-				r.firstAcknowledgementUs[shard] = cmp.Or(r.firstAcknowledgementUs[shard], next.endUs)
-				r.lastAcknowledgementUs[shard] = max(r.lastAcknowledgementUs[shard], next.endUs)
-			}
-			if next.changesState {
-				r.slowestDoorbells.addWrite(shard, &next)
-				r.addWrite(&r.doorbellTimelines[shard], &next, next.endUs)
-				r.addWrite(&r.applyTimelines[shard], &next, next.scheduledUs)
-				if next.group != dataset.AllKeys {
-					r.addWrite(&r.applyTimelines[r.getTimelineIndex(next.group, uint32(shard))], &next, next.scheduledUs)
-				}
+	for shard, arrivals := range r.arrivalsByShard {
+		if shard < len(report.Outcomes) {
+			acknowledgedCount += r.addOutcomes(shard, report.Outcomes[shard])
+		}
+		for _, next := range arrivals {
+			r.recordCoveredWrites(next.observer, next.generation, next.timeUs)
+		}
+		r.arrivalsByShard[shard] = arrivals[:0]
+	}
+	r.acknowledgedCount.Add(acknowledgedCount)
+}
+
+func (r *recorder) addOutcomes(shard int, encoded []byte) (acknowledgedCount uint64) {
+	for next := range decodeOutcomes(encoded) {
+		if phase := r.phases[next.phase]; phase != nil {
+			phase.recordOutcome(&next, r.lastAcknowledgementUs[shard])
+		}
+		if next.kind == outcomeWrite {
+			acknowledgedCount++
+			r.firstAcknowledgementUs[shard] = cmp.Or(r.firstAcknowledgementUs[shard], next.endUs)
+			r.lastAcknowledgementUs[shard] = max(r.lastAcknowledgementUs[shard], next.endUs)
+		}
+		if next.changesState {
+			r.slowestDoorbells.addWrite(shard, &next)
+			r.addWrite(&r.doorbellTimelines[shard], &next, next.endUs)
+			r.addAppliedWrite(shard, &next)
+			if next.group != dataset.AllKeys {
+				r.addAppliedWrite(r.getTimelineIndex(next.group, uint32(shard)), &next)
 			}
 		}
 	}
-	r.acknowledgedCount.Add(acknowledgedCount)
+	return acknowledgedCount
 }
 
 // recordOutcome takes the time of the previous acknowledgement on the outcome's shard.
@@ -319,11 +342,7 @@ func (r *recorder) getLastGenerations() []uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.collectOutcomes()
-	generations := make([]uint64, len(r.applyTimelines))
-	for index := range generations {
-		generations[index] = r.applyTimelines[index].lastGeneration
-	}
-	return generations
+	return slices.Clone(r.lastGenerations)
 }
 
 // watchFirstWrites returns a function that tells when the last of shards first acknowledged a write after

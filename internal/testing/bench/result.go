@@ -57,6 +57,8 @@ type Totals struct {
 	PeakRSSBytes int64 `json:"max_node_rss_bytes"`
 	// Failures gives every reason why the run has not passed.
 	Failures []string `json:"failures"`
+	// StepFailures are also among the Failures of a Result.
+	StepFailures []StepFailure `json:"step_failures,omitempty"`
 	// Details holds the figures that are specific to the workload.
 	Details map[string]float64 `json:"details"`
 }
@@ -94,6 +96,7 @@ type PhaseResult struct {
 	UnsentCount          uint64            `json:"unsent_write_count"`
 	ServerCores          float64           `json:"server_cores"`
 	GeneratorCores       float64           `json:"generator_cores"`
+	Timeline             []Interval        `json:"timeline"`
 }
 
 // Target compares a figure with the project's goal for it, which is set for scale 1 on 32 cores.
@@ -184,7 +187,7 @@ func summarizePhase(m *phaseMeasurement) PhaseResult {
 	phase := PhaseResult{
 		phaseSpec: m.phaseSpec, Seconds: m.Seconds, WritesPerSecond: divideOrZero(float64(m.Write.Count), m.Seconds),
 		Write: m.Write.Summarize(), Doorbell: m.ByClass[classDoorbell].Summarize(), ApplyByClass: map[string]histogram.Summary{},
-		Read: m.Read.Summarize(), Refusal: m.Refusal.Summarize(), UnknownCount: m.UnknownCount,
+		Read: m.Read.Summarize(), Refusal: m.Refusal.Summarize(), UnknownCount: m.UnknownCount, Timeline: m.Intervals,
 		ApplyP99Ms: m.WorstShardP99Ms, WorstShard: m.WorstShard, WorstShardApplyP99Ms: m.WorstShardP99Ms,
 		LongestWriteGapMs: float64(m.LongestGapUs) / 1000, GeneratorLag: m.GeneratorLag.Summarize(), UnsentCount: m.UnsentCount,
 		ServerCores: divideOrZero(m.ServerCPUSeconds, m.Seconds), GeneratorCores: divideOrZero(m.GeneratorCPUSeconds, m.Seconds),
@@ -239,6 +242,13 @@ func isLatestRootDetail(name string) bool {
 	return name == "restart_roots_seconds" || name == "first_doorbells_seconds" || strings.HasSuffix(name, "_latest_root_seconds")
 }
 
+// isOfFailedStep reports whether targetName begins with the name of a step that has failed.
+func (r *Result) isOfFailedStep(targetName string) bool {
+	return slices.ContainsFunc(r.StepFailures, func(failure StepFailure) bool {
+		return strings.HasPrefix(targetName, formatDetailName(failure.Step, "")) || strings.HasPrefix(targetName, failure.Step+" ")
+	})
+}
+
 func summarizeMeasurement(m *Measurement) (*Result, error) {
 	definition, err := findWorkload(m.Workload)
 	if err != nil {
@@ -247,6 +257,10 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 	r := &Result{Setup: m.Setup, Totals: m.Totals, CatchUpSeconds: m.Details[catchUpDetail]}
 	r.Failures = append([]string{}, m.Failures...)
 	r.Completed = len(r.Failures) == 0
+	for _, failure := range r.StepFailures {
+		r.Failures = append(r.Failures, fmt.Sprintf("%s, worker %d: %s", failure.Step, failure.WorkerIndex, failure.Reason))
+	}
+	r.addFailureIf(r.Details[slowestLoadingWriteDetail] > writeBoundSeconds, "%s is %.0f, expected at most %d", slowestLoadingWriteDetail, r.Details[slowestLoadingWriteDetail], writeBoundSeconds)
 	r.addFailureIf(r.ViolationCount > 0, "%d answers were wrong", r.ViolationCount)
 	r.addFailureIf(r.DisconnectCount > 0, "healthy consumers were disconnected %d times", r.DisconnectCount)
 	for _, measured := range m.Phases {
@@ -266,7 +280,7 @@ func summarizeMeasurement(m *Measurement) (*Result, error) {
 	r.Passed = len(r.Failures) == 0
 	r.Targets = slices.DeleteFunc(definition.listTargets(r), func(target Target) bool { return target.isUnmeasured })
 	for index := range r.Targets {
-		r.Targets[index].Met = r.Targets[index].Met && r.Completed
+		r.Targets[index].Met = r.Targets[index].Met && r.Completed && !r.isOfFailedStep(r.Targets[index].Name)
 	}
 	if len(m.WorkerIndexes) < m.WorkerCount {
 		r.WorkerMeasurement = m

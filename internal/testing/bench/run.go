@@ -24,9 +24,9 @@ type run struct {
 
 	// rate is that of the next phase, in writes per second.
 	rate float64
-	// In real-size, control is the connection of the workload itself, and barrierCount counts the calls of waitForWorkers.
-	control      Connection
-	barrierCount int
+	// control is the connection of the workload itself, and barrierNumber is that of the last waitForWorkers.
+	control       Connection
+	barrierNumber int
 	// diffDigests has real-size's diffs since the last checkDiffs.
 	diffDigests       queue[DiffDigest]
 	deliveredKeyCount atomic.Uint64
@@ -92,6 +92,7 @@ func (o *Options) scaleDefaults(definition *workload, factor float64) {
 func runOnce(parent context.Context, definition *workload, options Options, driver Driver) (result *Result, err error) {
 	spec := definition.getCluster(&options)
 	spec.NodeCount, spec.ShardCount = cmp.Or(options.NodeCount, spec.NodeCount), cmp.Or(options.ShardCount, spec.ShardCount)
+	spec.ZoneCount = cmp.Or(options.ZoneCount, spec.ZoneCount)
 	if options.Sustained {
 		spec.Retention = options.Duration / sustainedRetentionCount
 	}
@@ -107,6 +108,9 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	}
 	if retention := store.GetInfo().Retention; options.Sustained && retention > spec.Retention {
 		return nil, newOptionError("--sustained needs a retention of at most %s, so that history expires; the cluster's is %s", spec.Retention, retention)
+	}
+	if workerCount := options.countWorkerProcesses(store); workerCount > 0 {
+		return runWorkerProcesses(parent, options, store, workerCount)
 	}
 	if definition.isRealSize {
 		options.scaleDefaults(definition, options.Scale*float64(store.GetInfo().ShardCount)/fullShardCount)
@@ -130,6 +134,11 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 		return nil, err
 	}
 	defer waitForWriters()
+	if r.control, err = store.Connect(ConnectOptions{}); err != nil {
+		abort(err)
+		return nil, err
+	}
+	defer r.control.Close()
 
 	var monitors sync.WaitGroup
 	monitors.Go(func() { repeatUntilDone(ctx, collectInterval, r.recorder.collect) })
@@ -144,6 +153,9 @@ func runOnce(parent context.Context, definition *workload, options Options, driv
 	}
 	runErr := definition.execute(r, ctx)
 	r.recorder.collect()
+	if runErr != nil && options.WorkerCount > 1 {
+		r.announceFailure(parent)
+	}
 	runErr = cmp.Or(store.Err(), context.Cause(ctx), runErr)
 	abort(nil)
 	monitors.Wait()
@@ -169,7 +181,10 @@ func (r *run) completeMeasurement(definition *workload, runErr error) {
 	m.DisconnectCount, m.ResubscribeCount = r.disconnectCount.Load(), r.resubscribeCount.Load()
 	r.violations.addProblems(r.writerTotals.Load().Violations)
 	r.failedWrites.addProblems(r.writerTotals.Load().FailedWrites)
-	m.Details[writeBackDetail] = float64(r.writeBackCount.Load())
+	m.Details[writeBackDetail], m.Details[reorderedDetail] = float64(r.writeBackCount.Load()), float64(r.writerTotals.Load().ReorderedCount)
+	if r.definition.isRealSize {
+		m.Details[slowestLoadingWriteDetail] = r.writerTotals.Load().SlowestBulkWindow.Seconds()
+	}
 	m.ViolationCount, m.Violations = r.violations.count.Load(), r.violations.listExamples()
 	m.FailedWriteCount = r.failedWrites.count.Load()
 	for _, err := range []error{runErr, r.failedWrites.toError("failed requests")} {

@@ -276,7 +276,7 @@ func TestFindCapacityConvergesFromEitherSide(t *testing.T) {
 }
 
 func TestInvalidOptionsAreRefused(t *testing.T) {
-	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "peak --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood", "peak --heal-time 2030-01-01T12:00:00Z",
+	for _, commandLine := range []string{"summit", "peak --scale NaN", "peak --value-size 3", "quiet --worker-count 2", "quiet --find-capacity", "storm", "failover --faults flood", "peak --heal-time 2030-01-01T12:00:00Z",
 		"quiet --sustained", "real-size --spread-displays"} {
 		words := strings.Fields(commandLine)
 		_, err := Run(t.Context(), newTestOptions(t, words[0], words[1:]...), (&memoryStore{}).open)
@@ -293,4 +293,20 @@ func TestHealTimeAddsFaultPhaseOnExistingCluster(t *testing.T) {
 	require.Contains(t, result.Details, zoneLatestRootDetail, result.Failures)
 	require.Len(t, result.Phases, 3)
 	require.Zero(t, result.ViolationCount)
+}
+
+func TestTimelineShowsAStallInItsInterval(t *testing.T) {
+	var before, after runTotals
+	before.write.Record(1000, 500)
+	before.nodes = map[string]NodeMetrics{"a": {LogSyncSeconds: 1, LogSyncCount: 1000}, "restarted": {StartTimeSeconds: 1, ElectionCount: 9}}
+	after.write.Merge(&before.write)
+	after.write.Record(400_000, 10)
+	after.byClass[classBilling].Record(900_000, 10)
+	after.time, after.acknowledgedCount = before.time.Add(2*time.Second), 10
+	after.nodes = map[string]NodeMetrics{"a": {LogSyncSeconds: 2, LogSyncCount: 1004, CatchUpCoreLimit: 4}, "restarted": {StartTimeSeconds: 2, CatchUpCoreLimit: 0.5}}
+	expected := Interval{EndSeconds: 2, WritesPerSecond: 5, WriteP50Ms: 400, WriteP99Ms: 400, ApplyP99Ms: 900, LogSyncMs: 250, CatchUpCoreLimit: 0.5}
+	require.Equal(t, expected, newInterval(before.time, &before, &after))
+
+	result := runOnMemoryStore(t, &memoryStore{}, newTestOptions(t, "peak", "--timeline-interval", "100ms"))
+	require.True(t, slices.ContainsFunc(result.Phases[0].Timeline, func(interval Interval) bool { return interval.ApplyP99Ms > 0 }))
 }

@@ -3,24 +3,25 @@ package bench
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/histogram"
 )
 
 const (
-	// minSleep is the least time between a busy writer's bursts. It counts toward every latency. It grows up to fourfold in
-	// proportion to the number of writers beyond maxFastWriterCount, since each burst starts with cold caches.
-	minSleep           = 500 * time.Microsecond
-	maxFastWriterCount = 16
-	maxSleep           = 20 * time.Millisecond
+	// minSleep is the time between a busy writer's bursts. It counts toward every latency. It grows up to maxWriterGroupCount
+	// times in proportion to the number of writers beyond maxFastWriterCount, since each burst starts with cold caches.
+	minSleep            = 500 * time.Microsecond
+	maxFastWriterCount  = 16
+	maxWriterGroupCount = 4
+	// Beyond peakRate it also grows with the rate, up to maxBurstStretch times.
+	maxBurstStretch = 4
+	maxSleep        = 20 * time.Millisecond
 	// clockInterval is the number of overdue writes that are sent per reading of the clock.
-	clockInterval = 32
+	clockInterval = 128
 	// maxOverrunUs is how long after a segment's end a writer still sends what the segment scheduled.
 	maxOverrunUs = 5_000_000
 	// overloadTimeoutUs is the deadline, from its scheduled send, of a request in an overload.
@@ -100,33 +101,56 @@ func (w *writer) sendSchedule(ctx context.Context, segment *loadSegment) error {
 	}
 	for w.heldKeyCount > 0 && ctx.Err() == nil {
 		time.Sleep(minSleep)
-		w.sendReleasedWrites(ctx)
+		w.mutex.Lock()
+		w.releaseKeys()
+		w.mutex.Unlock()
+		w.sendWrites(ctx)
 	}
 	w.pendingReads.Wait()
 	return w.flush(ctx)
 }
 
-// scheduledWrite is a write that is drawn and not yet issued.
-type scheduledWrite struct {
-	operations  []dataset.Operation
-	scheduledUs int64
+// drawScheduledWrite extends w.burst. It needs w.mutex.
+func (w *writer) drawScheduledWrite(segment *loadSegment, scheduledUs int64) {
+	w.operations = w.generator.DrawWrite(&w.pool.mix, w.operations)
+	w.burst = append(w.burst, w.newWrite(w.operations, segment, scheduledUs))
+	prefetch.Write(&w.shardOrders[w.operations[0].Shard])
+	for index := range w.operations {
+		prefetch.Write(w.activeKeys.getBucket(w.operations[index].Number))
+	}
 }
 
-// drawScheduledWrite extends w.burst. A burst is drawn before it is issued, so that its cache misses overlap.
-func (w *writer) drawScheduledWrite(scheduledUs int64) {
-	w.burst = slices.Grow(w.burst, 1)[:len(w.burst)+1]
-	next := &w.burst[len(w.burst)-1]
-	next.operations, next.scheduledUs = w.generator.DrawWrite(&w.pool.mix, next.operations), scheduledUs
-	for _, operation := range next.operations {
-		prefetch.Read(w.activeKeys.getBucket(operation.Number))
+// trackBurst tracks w.burst, and draws a read for every writesPerRead writes of the segment, of which earlierCount preceded
+// the burst. It needs w.mutex.
+func (w *writer) trackBurst(segment *loadSegment, earlierCount uint64) {
+	for _, write := range w.burst {
+		if key := *w.activeKeys.getBucket(write.Number); key != nil {
+			prefetch.Write(key)
+		}
 	}
+	for _, write := range w.burst {
+		w.trackWrite(write)
+	}
+	for index := writesPerRead - 1 - int(earlierCount%writesPerRead); w.pool.definition.hasReads && index < len(w.burst); index += writesPerRead {
+		w.drawRead(segment, w.burst[index].scheduledUs)
+	}
+	w.burst = w.burst[:0]
+}
+
+// getBurstDelay returns the time until the next burst of a busy writer. Groups of maxFastWriterCount writers take turns,
+// so that one wake-up serves a group, and its writers find the code and the vocabulary in the cache.
+func (w *writer) getBurstDelay(segment *loadSegment) time.Duration {
+	groupCount := min(max(len(w.pool.writers)/maxFastWriterCount, 1), maxWriterGroupCount)
+	turn := time.Duration(float64(minSleep) * min(max(segment.Rate/peakRate, 1), maxBurstStretch))
+	interval := turn * time.Duration(groupCount)
+	return interval - (time.Since(w.pool.origin)+turn*time.Duration(w.index%groupCount))%interval
 }
 
 func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 	var lag histogram.Histogram
 	var unsentCount uint64
 	pool, meanIntervalUs := w.pool, 1e6/(segment.Rate*w.generator.Share)
-	scheduledUs, burstInterval := float64(segment.startUs), minSleep*time.Duration(min(max(len(pool.writers)/maxFastWriterCount, 1), 4))
+	scheduledUs := float64(segment.startUs)
 	scheduleNext := func() {
 		scheduledUs += w.generator.DrawInterval() * meanIntervalUs / pool.getRateFactor(int64(scheduledUs)-segment.startUs)
 	}
@@ -140,24 +164,22 @@ func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 			break
 		}
 		writeContext, cancel := pool.limitRequest(ctx, segment, min(int64(scheduledUs), nowUs))
-		w.sendReleasedWrites(writeContext)
-		readCount := (lag.Count + writesPerRead) / writesPerRead
-		for w.burst = w.burst[:0]; len(w.burst) < clockInterval && int64(scheduledUs) <= min(nowUs, endUs); scheduleNext() {
+		earlierCount := lag.Count
+		w.mutex.Lock()
+		w.releaseKeys()
+		for ; len(w.burst) < clockInterval && int64(scheduledUs) <= min(nowUs, endUs); scheduleNext() {
 			lag.Record(nowUs-int64(scheduledUs), 1)
-			w.drawScheduledWrite(int64(scheduledUs))
+			w.drawScheduledWrite(segment, int64(scheduledUs))
 		}
-		for index := range w.burst {
-			w.issueWrite(writeContext, w.burst[index].operations, segment, w.burst[index].scheduledUs)
-		}
-		// A read is drawn from the generator's state, which the whole burst has changed.
-		for ; pool.definition.hasReads && readCount*writesPerRead <= lag.Count; readCount++ {
-			w.issueRead(ctx, segment, w.burst[len(w.burst)-1-int(lag.Count-readCount*writesPerRead)].scheduledUs)
-		}
+		w.trackBurst(segment, earlierCount)
+		w.mutex.Unlock()
+		w.startReads(ctx)
+		w.sendWrites(writeContext)
 		cancel()
 		if waitUs := int64(scheduledUs) - nowUs; waitUs > 0 && w.heldKeyCount > 0 {
-			time.Sleep(burstInterval)
+			time.Sleep(w.getBurstDelay(segment))
 		} else if waitUs > 0 {
-			time.Sleep(min(max(time.Duration(waitUs)*time.Microsecond, burstInterval), maxSleep))
+			time.Sleep(min(max(time.Duration(waitUs)*time.Microsecond, w.getBurstDelay(segment)), maxSleep))
 		}
 	}
 	if remainingUs := float64(segment.endUs.Load()) - scheduledUs; remainingUs >= 1 && ctx.Err() == nil {

@@ -44,6 +44,7 @@ func (p *PhaseResult) writeText(output io.Writer) {
 		fmt.Fprintf(output, "  Of %.0f writes/s offered, %d were acknowledged, %d refused, %d of unknown outcome, and %d blocked in the client until their deadline.\n",
 			p.OverloadRate, p.Write.Count, p.Refusal.Count-p.UnknownCount, p.UnknownCount, p.UnsentCount)
 	}
+	writeTimeline(output, p.Timeline)
 }
 
 // WriteText writes the result for a person to read.

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
 // doorbellState is a watcher's last doorbell of one shard.
@@ -52,6 +53,9 @@ func (w *watcher) watchDoorbells(ctx context.Context, connection Connection) err
 }
 
 func (w *watcher) checkDoorbells(doorbells []client.Doorbell) {
+	if len(doorbells) > len(w.states)/4 {
+		prefetch.ReadSlice(w.states)
+	}
 	nowUs := w.run.recorder.getTimeUs()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

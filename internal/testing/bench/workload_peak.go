@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 )
 
 const (
+	peakWorkloadName  = "peak"
 	steadyPhaseName   = "steady"
 	indexerFleetCount = 4
 	// workerGracePeriod is how long a worker waits for the other workers' last writes.
@@ -20,7 +22,7 @@ const (
 )
 
 var peakWorkload = workload{
-	name: "peak", description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
+	name: peakWorkloadName, description: "300,000 writes/s on 512 shards, followed by 3,000 consumers",
 	rate: peakRate, recordCount: peakRecordCount, consumerCount: peakConsumerCount, duration: time.Minute, trafficShape: peakTraffic, hasGroups: true, hasSinks: true,
 	getCluster: getPeakCluster,
 	execute: func(r *run, ctx context.Context) error {
@@ -157,6 +159,9 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 	if err := r.writeRecords(); err != nil {
 		return err
 	}
+	if err := r.waitForWorkers(ctx); err != nil {
+		return err
+	}
 	healthy, _ := r.addPeakConsumers()
 	if err := r.startConsumers(ctx, r.consumers); err != nil {
 		return err
@@ -177,7 +182,7 @@ func (r *run) runPeakTraffic(ctx context.Context, runPhases func() error) error 
 	}
 	endStalls()
 	if r.options.WorkerCount > 1 {
-		if err := wait.SleepOrError(ctx, workerGracePeriod); err != nil {
+		if err := errors.Join(r.waitForWorkers(ctx), wait.SleepOrError(ctx, workerGracePeriod)); err != nil {
 			return err
 		}
 	}
@@ -205,7 +210,7 @@ func (r *run) stallConsumers(ctx context.Context, consumers []*consumer) (endSta
 
 func (r *run) waitForStartTime(ctx context.Context) error {
 	if r.options.StartTime.IsZero() {
-		return nil
+		return r.waitForWorkers(ctx)
 	}
 	remaining := time.Until(r.options.StartTime)
 	if remaining < 0 {

@@ -2,11 +2,10 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -27,6 +26,7 @@ const (
 	realWritesPerRoot = dataset.ShardHourWriteCount / 60_000
 	// closeRootHours separates the roots of the step different-roots, which are all nearly an hour old.
 	closeRootHours = 0.002
+	maxLivePhase   = 10 * time.Second
 )
 
 var realSizeWorkload = workload{
@@ -46,44 +46,14 @@ var offlineHourWorkload = func() workload {
 	return definition
 }()
 
-// realSizeStep is one measurement on the aged shards.
-type realSizeStep struct {
-	name    string
-	execute func(s *realSizeRun, ctx context.Context, name string) error
-	// needsControl is true if the step acts on the nodes' machines, by itself or through --operator.
-	needsControl bool
-	minHours     int
-}
-
-// realSizeSteps is in the order of execution. The oldest roots come first, and the faults last.
-var realSizeSteps = []realSizeStep{
-	{"one-shard", (*realSizeRun).measureOneShard, false, 1},
-	{"old-values", (*realSizeRun).measureOldValues, false, 1},
-	{"six-hours", func(s *realSizeRun, ctx context.Context, name string) error { return s.measureOutage(ctx, name, 6) }, false, 6},
-	{"twenty-three-hours", func(s *realSizeRun, ctx context.Context, name string) error { return s.measureOutage(ctx, name, 23) }, false, 23},
-	{"snapshot", (*realSizeRun).measureSnapshot, false, 0},
-	{"display", (*realSizeRun).measureColdDisplay, true, 1},
-	{"cold", (*realSizeRun).measureColdShard, true, 1},
-	{"all-shards", (*realSizeRun).measureFleetHour, false, 1},
-	{"different-roots", (*realSizeRun).measureDifferentRoots, false, 1},
-	{"fleet-snapshot", (*realSizeRun).measureFleetSnapshot, false, 0},
-	{steadyPhaseName, (*realSizeRun).measureSteadyState, false, 0},
-	{"node-loss", (*realSizeRun).measureNodeLoss, true, 0},
-	{"storm", (*realSizeRun).measureStorm, true, 1},
-	{"restart", (*realSizeRun).measureRestart, true, 0},
-	{"wipe", (*realSizeRun).measureWipe, true, 0},
-	{"capacity", (*realSizeRun).measureCapacity, false, 0},
-}
-
-func listRealSizeSteps() (names []string) {
-	for _, step := range realSizeSteps {
-		names = append(names, step.name)
-	}
-	return names
-}
-
 // shardRoots has a root of each of a worker's shards.
 type shardRoots map[uint32]client.ShardRoot
+
+// recordedRoots were current after writeCount writes of this worker.
+type recordedRoots struct {
+	roots      shardRoots
+	writeCount uint64
+}
 
 // realSizeRun is a run of real-size.
 type realSizeRun struct {
@@ -91,73 +61,18 @@ type realSizeRun struct {
 	reader RootReader
 	// rootsByAge has the roots from a number of whole hours before the end of the aging, for up to retentionHours.
 	rootsByAge map[int]shardRoots
-	// closeRoots are rootCount roots from nearly an hour before the end. spreadRoots divide that hour evenly.
-	closeRoots, spreadRoots []shardRoots
+	// closeRoots are rootCount roots from nearly an hour before the end.
+	closeRoots []shardRoots
+	// rootHistory divides that hour evenly, and continues with the start of each step.
+	rootHistory []recordedRoots
+	// hourWriteCount is the number of this worker's writes in that hour.
+	hourWriteCount uint64
 	// nextShardIndex rotates the steps on one shard over the shards, so that none warms another's caches.
 	nextShardIndex int
 	// peakConsumers is nil until a step needs them.
 	peakConsumers []*consumer
 	isAtPeak      bool
 	endStalls     func()
-}
-
-func (r *run) runRealSize(ctx context.Context) (err error) {
-	r.control, err = r.store.Connect(ConnectOptions{})
-	if err != nil {
-		return err
-	}
-	defer r.control.Close()
-	reader, ok := r.control.(RootReader)
-	if !ok {
-		return fmt.Errorf("%s needs diffs between roots, which %s does not have", r.definition.name, r.info.Name)
-	}
-	s := &realSizeRun{run: r, reader: reader, rootsByAge: map[int]shardRoots{}, endStalls: func() {}}
-	defer func() { s.endStalls() }()
-	steps, err := s.selectSteps()
-	if err != nil {
-		return err
-	}
-	if err := s.loadAndAge(ctx); err != nil {
-		return err
-	}
-	for _, step := range steps {
-		if err := s.runStep(ctx, step); err != nil {
-			// The diffs so far are still worth checking.
-			return errors.Join(fmt.Errorf("%s: %w", step.name, err), r.stopLoad(), r.checkDiffs())
-		}
-	}
-	s.endStalls()
-	return r.verifyCopies(ctx, s.peakConsumers)
-}
-
-func (s *realSizeRun) runStep(ctx context.Context, step realSizeStep) error {
-	// A run that breaks off in a fault keeps the verdict on the steps before it.
-	if step.name == "storm" || step.name == "node-loss" {
-		if err := errors.Join(s.stopLoad(), s.checkDiffs(), s.warmUp(ctx)); err != nil {
-			return err
-		}
-	}
-	if err := s.waitForWorkers(ctx); err != nil {
-		return err
-	}
-	return step.execute(s, ctx, step.name)
-}
-
-// selectSteps returns the steps of --steps, or else all that the run can do.
-func (s *realSizeRun) selectSteps() (steps []realSizeStep, err error) {
-	hasControl := s.store.GetCluster() != nil || s.options.HasOperator
-	for _, step := range realSizeSteps {
-		isPossible := (hasControl || !step.needsControl) && s.options.Hours >= step.minHours
-		isRequested := slices.Contains(s.options.Steps, step.name)
-		isDefault := len(s.options.Steps) == 0 && (len(s.definition.defaultSteps) == 0 || slices.Contains(s.definition.defaultSteps, step.name))
-		if isRequested && !isPossible {
-			return nil, fmt.Errorf("step %s needs --hours %d or more, and a fault or an eviction on an existing cluster needs --operator", step.name, step.minHours)
-		}
-		if isRequested || isDefault && isPossible {
-			steps = append(steps, step)
-		}
-	}
-	return steps, nil
 }
 
 func (s *realSizeRun) listRoots(ctx context.Context) (shardRoots, error) {
@@ -167,6 +82,26 @@ func (s *realSizeRun) listRoots(ctx context.Context) (shardRoots, error) {
 		roots[root.Shard] = root
 	}
 	return roots, err
+}
+
+func (s *realSizeRun) countAcknowledgedWrites() uint64 {
+	s.recorder.collect()
+	return s.recorder.acknowledgedCount.Load()
+}
+
+// recordRoots extends rootHistory.
+func (s *realSizeRun) recordRoots(ctx context.Context) error {
+	roots, err := s.listRoots(ctx)
+	if err == nil {
+		s.rootHistory = append(s.rootHistory, recordedRoots{roots, s.countAcknowledgedWrites()})
+	}
+	return err
+}
+
+// findRootsBefore returns the newest roots of history after at most writeCount writes, or else its oldest.
+func findRootsBefore(history []recordedRoots, writeCount uint64) shardRoots {
+	index := sort.Search(len(history), func(index int) bool { return history[index].writeCount > writeCount })
+	return history[max(index-1, 0)].roots
 }
 
 func (s *realSizeRun) countHourWrites() float64 {
@@ -191,7 +126,7 @@ func (s *realSizeRun) loadAndAge(ctx context.Context) error {
 	if err := s.warmUp(ctx); err != nil {
 		return err
 	}
-	if err := s.runTimedPhase(ctx, phaseSpec{Name: livePhaseName, IsMain: true}, s.options.Duration/6); err != nil {
+	if err := s.runTimedPhase(ctx, phaseSpec{Name: livePhaseName, IsMain: true}, min(s.options.Duration/6, maxLivePhase)); err != nil {
 		return err
 	}
 	if agedBytes := s.readRetainedBytes(ctx); loadedBytes > 0 && agedBytes > 0 {
@@ -290,29 +225,33 @@ func (s *realSizeRun) writeHour(ctx context.Context, ageHours int) (err error) {
 	if ageHours > 1 {
 		return advanceTo(1)
 	}
-	s.closeRoots, s.spreadRoots = []shardRoots{s.rootsByAge[1]}, []shardRoots{s.rootsByAge[1]}
-	for _, series := range []struct {
-		roots     *[]shardRoots
-		stepHours float64
-	}{{&s.closeRoots, closeRootHours}, {&s.spreadRoots, 1.0 / rootCount}} {
-		for index := 1; index < rootCount; index++ {
-			if err := advanceTo(float64(index) * series.stepHours); err != nil {
+	s.closeRoots, s.rootHistory = []shardRoots{s.rootsByAge[1]}, []recordedRoots{{s.rootsByAge[1], s.countAcknowledgedWrites()}}
+	for index := 1; index < rootCount; index++ {
+		if err := advanceTo(float64(index) * closeRootHours); err != nil {
+			return err
+		}
+		roots, err := s.listRoots(ctx)
+		if err != nil {
+			return err
+		}
+		s.closeRoots = append(s.closeRoots, roots)
+	}
+	for index := 1; index <= rootCount; index++ {
+		if err := advanceTo(float64(index) / rootCount); err != nil {
+			return err
+		}
+		if err := s.recordRoots(ctx); err != nil {
+			return err
+		}
+		// Unmerged, an hour takes three times the disk.
+		if index < rootCount && index%(rootCount/4) == 0 {
+			if err := s.waitUntilSettled(ctx); err != nil {
 				return err
-			}
-			roots, err := s.listRoots(ctx)
-			if err != nil {
-				return err
-			}
-			*series.roots = append(*series.roots, roots)
-			// Unmerged, an hour takes three times the disk.
-			if series.roots == &s.spreadRoots && index%(rootCount/4) == 0 {
-				if err := s.waitUntilSettled(ctx); err != nil {
-					return err
-				}
 			}
 		}
 	}
-	return advanceTo(1)
+	s.hourWriteCount = s.countAcknowledgedWrites() - s.rootHistory[0].writeCount
+	return nil
 }
 
 // writeRoots sends writeCount writes in parts of --writes-per-root for each shard. Reading the roots after each part makes the shards publish them.

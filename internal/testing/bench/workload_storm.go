@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
@@ -64,6 +66,9 @@ func (r *run) disconnectGradually(ctx context.Context, consumers []*consumer) er
 func (r *run) restartAndReconnect(ctx context.Context, consumers []*consumer) error {
 	var start time.Time
 	var generations []uint64
+	// Doorbells do not wait for the readiness probes, so they are timed beside them.
+	var doorbells errgroup.Group
+	var doorbellTime time.Duration
 	if err := r.runPhase(ctx, phaseSpec{Name: "restart", HasFault: true}, func() error {
 		if err := wait.SleepOrError(ctx, minFaultDelay); err != nil {
 			return err
@@ -77,6 +82,10 @@ func (r *run) restartAndReconnect(ctx context.Context, consumers []*consumer) er
 		if err := connectConsumers(ctx, consumers); err != nil {
 			return err
 		}
+		doorbells.Go(func() error {
+			defer func() { doorbellTime = time.Since(start) }()
+			return r.waitForConsumers(ctx, consumers, generations, findLaggingDoorbell)
+		})
 		defer r.recordSeconds("restart_seconds", start)
 		return r.waitForCluster(ctx, Cluster.WaitUntilReady)
 	}); err != nil {
@@ -84,10 +93,10 @@ func (r *run) restartAndReconnect(ctx context.Context, consumers []*consumer) er
 	}
 	return r.runPhase(ctx, phaseSpec{Name: "reconnecting", HasFault: true, IsMain: true}, func() error {
 		readyTime := time.Now()
-		if err := r.waitForConsumers(ctx, consumers, generations, findLaggingDoorbell); err != nil {
+		if err := doorbells.Wait(); err != nil {
 			return err
 		}
-		r.recordSeconds("first_doorbells_seconds", start)
+		r.measurement.Details["first_doorbells_seconds"] = doorbellTime.Seconds()
 		if err := r.waitForConsumers(ctx, consumers, generations, findLaggingCopy); err != nil {
 			return err
 		}

@@ -7,21 +7,24 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
+	"unsafe"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/bench/dataset"
 )
 
-// writer sends one generator's writes through its own connection. One goroutine at a time, the sender,
-// calls its methods, except for queueCompletion, takeOutcomes and the reads. The callback of a write only queues
-// its completion, and the sender checks those in batches, which overlaps their cache misses.
+// writer sends one generator's writes through its own connection. One goroutine at a time, the sender, calls its methods,
+// except for queueCompletion, swapOutcomes and runReader. The end of a request is only queued, and the sender checks those
+// in batches. It also draws, tracks and sends a burst of writes in one pass each, which overlaps their cache misses.
 //
 // The writes to a key are sent in the generator's order. A conditional write is held until its key has
 // no unacknowledged write, and the key's later writes are held behind it. They are then all sent together:
 // if each conditional write waited for its own round trip, the most popular key would need a latency of 1 ms.
 type writer struct {
 	pool       *writerPool
+	index      int
 	generator  *dataset.Generator
 	connection Connection
 
@@ -29,7 +32,9 @@ type writer struct {
 	key, value, previousValue []byte
 	operations                []dataset.Operation
 	batch                     []client.Operation
-	burst                     []scheduledWrite
+	// burst has the writes that are drawn and not yet tracked, and sendable those that sendWrites sends next.
+	burst, sendable []*pendingWrite
+	burstReads      []*pendingRead
 	// backlogCount is the number of unscheduled writes to send. It carries the rounding error to the next backlog.
 	backlogCount float64
 	// heldKeyCount counts the keys with held writes.
@@ -38,75 +43,91 @@ type writer struct {
 	reads        chan *pendingRead
 	pendingReads sync.WaitGroup
 
-	// completionMutex guards completions. It is taken after mutex.
+	// completionMutex guards completions and endedReads. It is taken after mutex.
 	completionMutex sync.Mutex
 	completions     []completion
+	endedReads      []*pendingRead
 
 	mutex            sync.Mutex // Guards the fields below. It is never held during a call of the connection.
 	spareCompletions []completion
+	spareReads       []*pendingRead
+	expectedValue    []byte
 	outcomes         writerOutcomes
 	// freeWrites are recycled, so that a write allocates no callback.
 	freeWrites []*pendingWrite
+	// shardOrders is indexed by shard. earlyCompletions wait for earlier writes.
+	shardOrders      []shardOrder
+	earlyCompletions map[writeID]completion
 	// activeKeys has the keys with tracked writes or reads in progress.
 	activeKeys activeKeyTable
 	// releasedKeys have held writes and no longer any other unacknowledged write.
-	releasedKeys []uint32
+	releasedKeys []*activeKey
 	// divergedKeys had a failed write, so that the store may differ from the record until repairKeys.
 	divergedKeys map[uint32]bool
 }
 
+// pendingWrite is one operation of a write, and fills one cache line. The first of a batch stands for the write.
 type pendingWrite struct {
-	writer     *writer
-	done       func(client.WriteResult, error)
-	operations []dataset.Operation
-	// keys is parallel to operations if the write is tracked.
-	keys []*activeKey
+	done func(client.WriteResult, error)
+	// next is the next operation of a batch.
+	next *pendingWrite
+	// key is nil unless the write is tracked.
+	key *activeKey
 	// segment is nil for an unscheduled write.
 	segment     *loadSegment
 	scheduledUs int64
-	// These back the slices of a write to one key, which saves cache misses.
-	firstOperation [1]dataset.Operation
-	firstKey       [1]*activeKey
+	dataset.Operation
+	// sequence counts the writes that were sent to the shard before this one.
+	sequence uint32
 }
-
-// isTracked reports whether the write's keys are in activeKeys.
-func (p *pendingWrite) isTracked() bool { return p.segment != nil && p.writer.pool.tracksKeys }
 
 // completion is the end of a write, before it is checked.
 type completion struct {
-	write  *pendingWrite
-	result client.WriteResult
-	err    error
-	endUs  int64
+	write      *pendingWrite
+	err        error
+	generation uint64
+	endUs      int64
+	isChanged  bool
 }
 
 // queueCompletion does not read write, which is not in the cache.
 func (w *writer) queueCompletion(write *pendingWrite, result client.WriteResult, err error) {
 	endUs := w.pool.getTimeUs()
 	w.completionMutex.Lock()
-	defer w.completionMutex.Unlock()
-	w.completions = append(w.completions, completion{write, result, err, endUs})
+	w.completions = append(w.completions, completion{write, err, result.Position.Generation, endUs, result.Changed})
+	w.completionMutex.Unlock()
 }
 
-// checkCompletions checks and records the writes that have ended. It needs w.mutex.
+// checkCompletions checks and records the requests that have ended. It needs w.mutex.
 func (w *writer) checkCompletions() {
-	const prefetchDistance = 4
+	const prefetchDistance = 6
 	w.completionMutex.Lock()
-	completions := w.completions
-	w.completions, w.spareCompletions = w.spareCompletions[:0], completions
+	completions, reads := w.completions, w.endedReads
+	w.completions, w.spareCompletions, w.endedReads, w.spareReads = w.spareCompletions[:0], completions, w.spareReads[:0], reads
 	w.completionMutex.Unlock()
+	prefetch.ReadSlice(completions)
+	prefetch.ReadEach(reads, unsafe.Sizeof(pendingRead{}))
 	for index := -2 * prefetchDistance; len(completions) > 0 && index < len(completions); index++ {
 		if ahead := index + 2*prefetchDistance; ahead < len(completions) {
 			prefetch.Write(completions[ahead].write)
 		}
 		if ahead := index + prefetchDistance; ahead >= 0 && ahead < len(completions) {
-			prefetch.Write(completions[ahead].write.firstKey[0])
-			prefetch.Write(w.activeKeys.getBucket(completions[ahead].write.firstOperation[0].Number))
+			prefetch.Write(completions[ahead].write.key)
+			prefetch.Write(w.activeKeys.getBucket(completions[ahead].write.Number))
+			prefetch.Write(&w.shardOrders[completions[ahead].write.Shard])
 		}
 		if index >= 0 {
-			completions[index].write.check(&completions[index])
+			w.checkWrite(&completions[index])
 		}
 	}
+	for _, read := range reads {
+		prefetch.Write(read.key)
+		prefetch.ReadSlice(read.value)
+	}
+	for _, read := range reads {
+		w.checkRead(read)
+	}
+	clear(reads)
 }
 
 // flush waits until the writes that were sent have ended, and checks them.
@@ -118,177 +139,191 @@ func (w *writer) flush(ctx context.Context) error {
 	return err
 }
 
-func (p *pendingWrite) check(end *completion) {
-	w := p.writer
+func (w *writer) checkWrite(end *completion) {
 	if end.err == nil {
-		p.recordAcknowledgement(end.result, end.endUs)
+		w.recordAcknowledgement(end)
 	} else {
-		p.recordFailure(end.err, end.endUs)
+		w.recordFailure(end)
 	}
-	if p.isTracked() {
-		for index, operation := range p.operations {
-			key := p.keys[index]
+	for part := end.write; part != nil; part = part.next {
+		if key := part.key; key != nil {
 			key.acknowledgeVersion()
 			if len(key.heldWrites) > 0 && key.countSentWrites() == 0 {
-				w.releasedKeys = append(w.releasedKeys, operation.Number)
+				w.releasedKeys = append(w.releasedKeys, key)
 			}
 			w.activeKeys.removeIfIdle(key)
 		}
 	}
-	w.freeWrites = append(w.freeWrites, p)
+	w.retireInOrder(end)
 }
 
-func (p *pendingWrite) recordAcknowledgement(result client.WriteResult, endUs int64) {
-	pool, first := p.writer.pool, p.operations[0]
-	changesState := first.ChangesState()
-	if p.writer.divergedKeys[first.Number] {
-		changesState = result.Changed
-	} else if pool.info.HasNetDiffs && result.Changed != changesState {
-		pool.violations.report("write to key %q at %s: expected changed %t, actual %t", pool.data.AppendKey(nil, first.Number), result.Position, changesState, result.Changed)
+func (w *writer) recordAcknowledgement(end *completion) {
+	pool, write := w.pool, end.write
+	changesState := write.ChangesState()
+	if w.divergedKeys[write.Number] {
+		changesState = end.isChanged
+	} else if pool.info.HasNetDiffs && end.isChanged != changesState {
+		pool.violations.report("write to key %q at generation %d: expected changed %t, actual %t", pool.data.AppendKey(nil, write.Number), end.generation, changesState, end.isChanged)
 	}
-	p.writer.recordWrite(p, result.Position.Generation, changesState, endUs)
+	w.recordWrite(write, end.generation, changesState, end.endUs)
 }
 
-func (p *pendingWrite) recordFailure(err error, endUs int64) {
-	w, shard := p.writer, p.operations[0].Shard
-	if errors.Is(err, client.ErrConditionFailed) && !w.divergedKeys[p.operations[0].Number] {
-		w.pool.violations.report("write to key %q: the condition on its previous value failed", w.pool.data.AppendKey(nil, p.operations[0].Number))
+func (w *writer) recordFailure(end *completion) {
+	write := end.write
+	if errors.Is(end.err, client.ErrConditionFailed) && !w.divergedKeys[write.Number] {
+		w.pool.violations.report("write to key %q: the condition on its previous value failed", w.pool.data.AppendKey(nil, write.Number))
 	}
-	for _, operation := range p.operations {
-		w.divergedKeys[operation.Number] = true
+	for part := write; part != nil; part = part.next {
+		w.divergedKeys[part.Number] = true
 	}
-	w.pool.shards[shard].hasFailedWrite.Store(true)
-	if p.segment == nil || !p.segment.IsOverload {
-		w.pool.failedWrites.report("write to shard %d: %v", shard, err)
-	} else if errors.Is(err, client.ErrOutcomeUnknown) {
-		w.recordOutcome(shard, outcomeUnknown, p.segment, p.scheduledUs, endUs)
+	w.pool.shards[write.Shard].hasFailedWrite.Store(true)
+	if write.segment == nil || !write.segment.IsOverload {
+		w.pool.failedWrites.report("write to shard %d: %v", write.Shard, end.err)
+	} else if errors.Is(end.err, client.ErrOutcomeUnknown) {
+		w.recordOutcome(write.Shard, outcomeUnknown, write.segment, write.scheduledUs, end.endUs)
 	} else {
-		w.recordOutcome(shard, outcomeRefused, p.segment, p.scheduledUs, endUs)
+		w.recordOutcome(write.Shard, outcomeRefused, write.segment, write.scheduledUs, end.endUs)
 	}
 }
 
-// issueWrite sends or holds the write of operations, which it copies.
-func (w *writer) issueWrite(ctx context.Context, operations []dataset.Operation, segment *loadSegment, scheduledUs int64) {
-	if len(operations) > 1 && w.heldKeyCount > 0 {
-		// A batch cannot be held behind several keys, so it ends their wait.
-		for _, operation := range operations {
-			w.sendHeldWrites(ctx, operation.Number)
+// newWrite copies operations. It needs w.mutex.
+func (w *writer) newWrite(operations []dataset.Operation, segment *loadSegment, scheduledUs int64) (first *pendingWrite) {
+	for index := len(operations) - 1; index >= 0; index-- {
+		part := popOrAllocate(&w.freeWrites)
+		if part.done == nil {
+			part.done = func(result client.WriteResult, err error) { w.queueCompletion(part, result, err) }
 		}
+		part.next, part.key, part.segment, part.scheduledUs, part.Operation = first, nil, segment, scheduledUs, operations[index]
+		first = part
 	}
-	w.mutex.Lock()
-	pending := popOrAllocate(&w.freeWrites)
-	if pending.done == nil {
-		pending.writer, pending.done = w, func(result client.WriteResult, err error) { w.queueCompletion(pending, result, err) }
-	}
-	pending.operations, pending.segment, pending.scheduledUs = append(pending.firstOperation[:0], operations...), segment, scheduledUs
-	isHeld := pending.isTracked() && w.trackWrite(pending)
-	w.mutex.Unlock()
-	if !isHeld {
-		w.sendWrite(ctx, pending)
-	}
+	return first
 }
 
-// trackWrite needs w.mutex.
-func (w *writer) trackWrite(pending *pendingWrite) (isHeld bool) {
-	pending.keys = pending.firstKey[:0]
-	for _, operation := range pending.operations {
-		key := w.activeKeys.activate(operation)
-		pending.keys = append(pending.keys, key)
-		if len(key.heldWrites) == 0 && operation.IsConditional && key.countSentWrites() > 0 {
+// trackWrite holds write, or makes it sendable. It needs w.mutex.
+func (w *writer) trackWrite(write *pendingWrite) {
+	isHeld := false
+	for part := write; part != nil && w.pool.tracksKeys; part = part.next {
+		key := w.activeKeys.activate(part.Operation)
+		switch {
+		case write.next != nil:
+			w.releaseWrites(key) // A batch cannot be held behind several keys, so it ends their wait.
+		case len(key.heldWrites) > 0:
+			key.heldWrites, isHeld = append(key.heldWrites, write), true
+		case write.IsConditional && key.countSentWrites() > 0:
+			key.heldWrites, isHeld = append(key.heldWrites, write), true
 			w.heldKeyCount++
-			isHeld = true
 		}
-		if isHeld || len(key.heldWrites) > 0 {
-			key.heldWrites, isHeld = append(key.heldWrites, pending), true
-		}
-		key.versions = append(key.versions, operation.Version)
+		part.key, key.versions = key, append(key.versions, part.Version)
 	}
-	return isHeld
-}
-
-func (w *writer) sendHeldWrites(ctx context.Context, number uint32) {
-	var heldWrites []*pendingWrite
-	w.mutex.Lock()
-	if key := *w.activeKeys.findLink(number); key != nil && len(key.heldWrites) > 0 {
-		heldWrites, key.heldWrites = key.heldWrites, nil
-		w.releasedKeys = slices.DeleteFunc(w.releasedKeys, func(released uint32) bool { return released == number })
-		w.heldKeyCount--
-	}
-	w.mutex.Unlock()
-	for _, pending := range heldWrites {
-		w.sendWrite(ctx, pending)
+	if !isHeld {
+		w.addSendable(write)
 	}
 }
 
-// sendReleasedWrites checks the writes that have ended, and sends the held writes whose wait has ended with them.
-func (w *writer) sendReleasedWrites(ctx context.Context) {
-	w.mutex.Lock()
+func (w *writer) addSendable(write *pendingWrite) {
+	write.IsConditional = write.IsConditional && !w.divergedKeys[write.Number]
+	w.sendable = append(w.sendable, write)
+}
+
+// releaseWrites makes the held writes of key sendable. It needs w.mutex.
+func (w *writer) releaseWrites(key *activeKey) {
+	if len(key.heldWrites) == 0 {
+		return
+	}
+	for _, write := range key.heldWrites {
+		w.addSendable(write)
+	}
+	key.heldWrites = key.heldWrites[:0]
+	w.heldKeyCount--
+}
+
+// releaseKeys checks the requests that have ended, and releases the writes whose wait has ended with them. It needs w.mutex.
+func (w *writer) releaseKeys() {
 	w.checkCompletions()
-	numbers := w.releasedKeys
-	w.releasedKeys = nil
-	w.mutex.Unlock()
-	for _, number := range numbers {
-		w.sendHeldWrites(ctx, number)
+	for _, key := range w.releasedKeys {
+		w.releaseWrites(key)
 	}
+	w.releasedKeys = w.releasedKeys[:0]
 }
 
-func (w *writer) sendWrite(ctx context.Context, pending *pendingWrite) {
-	data, operation := w.pool.data, pending.operations[0]
-	w.key = data.AppendKey(w.key[:0], operation.Number)
+func (w *writer) sendWrites(ctx context.Context) {
+	for _, write := range w.sendable {
+		w.sendWrite(ctx, write)
+	}
+	w.sendable = w.sendable[:0]
+}
+
+func (w *writer) sendWrite(ctx context.Context, write *pendingWrite) {
+	data, order := w.pool.data, &w.shardOrders[write.Shard]
+	write.sequence = order.sentCount
+	order.sentCount++
+	w.key = data.AppendKey(w.key[:0], write.Number)
 	var err error
 	switch {
-	case len(pending.operations) > 1:
-		err = w.connection.BatchAsync(ctx, w.buildBatch(pending.operations), pending.done)
-	case operation.Version == 0:
-		err = w.connection.DeleteAsync(ctx, w.key, pending.done)
-	case operation.IsConditional && !w.hasDiverged(operation.Number):
-		w.value = data.AppendValue(w.value[:0], operation.Number, operation.Version)
-		w.previousValue = data.AppendValue(w.previousValue[:0], operation.Number, operation.PreviousVersion)
-		err = w.connection.SwapAsync(ctx, w.key, w.previousValue, w.value, pending.done)
+	case write.next != nil:
+		err = w.connection.BatchAsync(ctx, w.buildBatch(write), write.done)
+	case write.Version == 0:
+		err = w.connection.DeleteAsync(ctx, w.key, write.done)
+	case write.IsConditional:
+		w.value = data.AppendValue(w.value[:0], write.Number, write.Version)
+		w.previousValue = data.AppendValue(w.previousValue[:0], write.Number, write.PreviousVersion)
+		err = w.connection.SwapAsync(ctx, w.key, w.previousValue, w.value, write.done)
 	default:
-		w.value = data.AppendValue(w.value[:0], operation.Number, operation.Version)
-		err = w.connection.PutAsync(ctx, w.key, w.value, pending.done)
+		w.value = data.AppendValue(w.value[:0], write.Number, write.Version)
+		err = w.connection.PutAsync(ctx, w.key, w.value, write.done)
 	}
 	if err != nil {
-		w.queueCompletion(pending, client.WriteResult{}, err)
+		w.queueCompletion(write, client.WriteResult{}, err)
 	}
 }
 
-func (w *writer) hasDiverged(number uint32) bool {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.checkCompletions()
-	return w.divergedKeys[number]
-}
-
-func (w *writer) buildBatch(operations []dataset.Operation) []client.Operation {
-	w.batch = slices.Grow(w.batch[:0], len(operations))[:len(operations)]
-	for index, operation := range operations {
-		put := &w.batch[index]
-		put.Kind, put.Key = client.OperationPut, w.pool.data.AppendKey(put.Key[:0], operation.Number)
-		put.Value = w.pool.data.AppendValue(put.Value[:0], operation.Number, operation.Version)
+func (w *writer) buildBatch(write *pendingWrite) []client.Operation {
+	w.batch = w.batch[:0]
+	for part := write; part != nil; part = part.next {
+		w.batch = slices.Grow(w.batch, 1)[:len(w.batch)+1]
+		put := &w.batch[len(w.batch)-1]
+		put.Kind, put.Key = client.OperationPut, w.pool.data.AppendKey(put.Key[:0], part.Number)
+		put.Value = w.pool.data.AppendValue(put.Value[:0], part.Number, part.Version)
 	}
 	return w.batch
 }
 
+// loadingWindowTimeout is the deadline of the writes that load and age real-size's shards. A shard whose merges are behind can
+// need minutes for the windows of all writers. The steps then still run, but slowestLoadingWriteDetail fails the result.
+const loadingWindowTimeout = 10 * time.Minute
+
 // sendBulk sends operations as fast as the store accepts them, and waits for the last. It gives up
-// once a write has failed.
-func (w *writer) sendBulk(ctx context.Context, operations iter.Seq[dataset.Operation]) error {
+// once a write has failed. Unless isLoading, the connection's timeout applies.
+func (w *writer) sendBulk(ctx context.Context, operations iter.Seq[dataset.Operation], isLoading bool) error {
 	failedCount, windowBytes := w.pool.failedWrites.count.Load(), 0
+	windowContext, cancelWindow, windowStart := ctx, func() {}, time.Time{}
+	defer func() { cancelWindow() }()
+	startWindow := func() {
+		cancelWindow()
+		if windowStart = time.Now(); isLoading {
+			windowContext, cancelWindow = context.WithTimeout(ctx, loadingWindowTimeout)
+		}
+	}
+	startWindow()
 	flush := func() error {
+		defer w.pool.recordBulkWindow(windowStart)
 		if err := w.flush(ctx); err != nil || w.pool.failedWrites.count.Load() == failedCount {
 			return err
 		}
 		return w.pool.failedWrites.toError("failed writes")
 	}
 	for operation := range operations {
-		w.issueWrite(ctx, []dataset.Operation{operation}, nil, 0)
+		w.mutex.Lock()
+		write := w.newWrite([]dataset.Operation{operation}, nil, 0)
+		w.mutex.Unlock()
+		w.sendWrite(windowContext, write)
 		windowBytes += len(w.key) + len(w.value)
 		if windowBytes >= w.pool.bulkWindowBytes {
 			windowBytes = 0
 			if err := flush(); err != nil {
 				return err
 			}
+			startWindow()
 		}
 	}
 	return flush()
@@ -308,7 +343,7 @@ func (w *writer) repairKeys(ctx context.Context) error {
 			repairs[record.Number] = record
 		}
 	}
-	if err := w.sendBulk(ctx, maps.Values(repairs)); err != nil {
+	if err := w.sendBulk(ctx, maps.Values(repairs), false); err != nil {
 		return err
 	}
 	clear(w.divergedKeys)

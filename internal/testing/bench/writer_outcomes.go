@@ -17,14 +17,7 @@ type writerOutcomes struct {
 
 // recordWrite records the acknowledgement of write. It needs w.mutex.
 func (w *writer) recordWrite(write *pendingWrite, generation uint64, changesState bool, endUs int64) {
-	first, o := write.operations[0], &w.outcomes
-	if shard := &w.pool.shards[first.Shard]; w.pool.hasJournal && changesState {
-		shard.mutex.Lock()
-		for _, operation := range write.operations {
-			shard.journal = append(shard.journal, journalEntry{uint32(generation), operation.Number, operation.PreviousVersion, operation.Version})
-		}
-		shard.mutex.Unlock()
-	}
+	first, o := write.Operation, &w.outcomes
 	if write.segment == nil {
 		if o.bulkWriteCount++; changesState {
 			o.raiseBulkGeneration(outcome{generation: generation, group: first.Group, kind: outcomeFurtherKey, changesState: true, shard: first.Shard})
@@ -32,8 +25,8 @@ func (w *writer) recordWrite(write *pendingWrite, generation uint64, changesStat
 		return
 	}
 	kind := outcomeWrite
-	for _, operation := range write.operations {
-		o.outcomes = append(o.outcomes, outcome{generation, write.scheduledUs, endUs, operation.Group, write.segment.Phase, kind, changesState, first.Shard})
+	for part := write; part != nil; part = part.next {
+		o.outcomes = append(o.outcomes, outcome{generation, write.scheduledUs, endUs, part.Group, write.segment.Phase, kind, changesState, first.Shard})
 		kind = outcomeFurtherKey
 	}
 }

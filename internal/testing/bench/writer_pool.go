@@ -31,6 +31,7 @@ type writerPool struct {
 	// shards is indexed by shard.
 	shards                   []shardRecord
 	violations, failedWrites problemLog
+	reorderedCount           atomic.Uint64
 	// In real-size, initialDigests describes the initial records by timeline index, and hasJournal is set once they are written.
 	initialDigests []RangeDigests
 	hasJournal     bool
@@ -39,10 +40,11 @@ type writerPool struct {
 	segments []*loadSegment
 	senders  *errgroup.Group
 
-	// reportMutex guards the buffers of TakeReport.
-	reportMutex sync.Mutex
-	taken       writerOutcomes
-	sorter      outcomeSorter
+	// reportMutex guards the fields below.
+	reportMutex       sync.Mutex
+	slowestBulkWindow time.Duration
+	taken             writerOutcomes
+	sorter            outcomeSorter
 }
 
 // shardRecord is kept for the whole run.
@@ -77,10 +79,11 @@ func newWriterPool(ctx context.Context, runPlan plan, origin time.Time, store St
 			return p, err
 		}
 		p.writers = append(p.writers, &writer{
-			pool: p, generator: generator, connection: connection,
+			pool: p, index: index, generator: generator, connection: connection,
 			// Writers with equal shares would otherwise round a small backlog in the same direction.
 			backlogCount: float64(index)/float64(options.WriterCount) - 0.5,
 			activeKeys:   newActiveKeyTable(), divergedKeys: map[uint32]bool{},
+			shardOrders: make([]shardOrder, len(p.shards)), earlyCompletions: map[writeID]completion{},
 		})
 	}
 	return p, p.forEachWriter(func(w *writer) error {
@@ -108,23 +111,33 @@ type WriterReport struct {
 	// Outcomes has, by shard, the encoded outcomes in the order of their generations.
 	Outcomes       [][]byte
 	BulkWriteCount uint64
-	// Violations and FailedWrites are cumulative.
+	// Violations, FailedWrites and ReorderedCount are cumulative.
 	Violations, FailedWrites problemList
+	ReorderedCount           uint64
+	// SlowestBulkWindow bounds the latency of every unscheduled write so far.
+	SlowestBulkWindow time.Duration
 	// CPUTime is cumulative, of the writers' whole process.
 	CPUTime time.Duration
+}
+
+func (p *writerPool) recordBulkWindow(start time.Time) {
+	duration := time.Since(start)
+	p.reportMutex.Lock()
+	defer p.reportMutex.Unlock()
+	p.slowestBulkWindow = max(p.slowestBulkWindow, duration)
 }
 
 // TakeReport includes every outcome from before its call.
 func (p *writerPool) TakeReport(_ bool, report *WriterReport) error {
 	p.reportMutex.Lock()
 	defer p.reportMutex.Unlock()
-	*report = WriterReport{}
+	*report = WriterReport{SlowestBulkWindow: p.slowestBulkWindow}
 	for _, w := range p.writers {
 		w.swapOutcomes(&p.taken)
 		report.BulkWriteCount += p.taken.bulkWriteCount
 		p.sorter.addOutcomes(p.taken.outcomes, len(p.shards))
 	}
-	report.Outcomes = p.sorter.encodeByShard(len(p.shards))
+	report.Outcomes, report.ReorderedCount = p.sorter.encodeByShard(len(p.shards)), p.reorderedCount.Load()
 	report.Violations, report.FailedWrites, report.CPUTime = p.violations.getProblems(), p.failedWrites.getProblems(), readProcessCPUTime()
 	return nil
 }
@@ -132,10 +145,10 @@ func (p *writerPool) TakeReport(_ bool, report *WriterReport) error {
 // WriteRecords writes the initial records, which are in no order of their keys.
 func (p *writerPool) WriteRecords(_ bool, _ *bool) error {
 	if !p.definition.isRealSize {
-		return p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.generator.ListRecords()) })
+		return p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.generator.ListRecords(), false) })
 	}
 	p.initialDigests = make([]RangeDigests, p.countTimelines())
-	if err := p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.digestRecords(w.generator.ListRecords())) }); err != nil {
+	if err := p.forEachWriter(func(w *writer) error { return w.sendBulk(p.ctx, w.digestRecords(w.generator.ListRecords()), true) }); err != nil {
 		return err
 	}
 	p.hasJournal = true
@@ -162,7 +175,7 @@ func (p *writerPool) WriteBacklog(writeCount int, _ *bool) error {
 					return
 				}
 			}
-		})
+		}, p.definition.isRealSize)
 	})
 }
 

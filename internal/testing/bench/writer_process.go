@@ -10,24 +10,31 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"slices"
 	"time"
 )
 
 // A writer in the consumers' process would wait in the Go scheduler's queues during their garbage
 // collections, and for seconds while they catch up. So the writerPool runs in a child process, which
-// serves net/rpc on its standard input and output. Without Options.WriterArgv it serves a pipe in this process.
+// serves net/rpc on its standard input and output. Without Options.ChildArgv it serves a pipe in this process.
 
 const (
 	writerServiceName = "writers"
-	// writerSetupVariable passes a writerSetup, as JSON, to the child.
+	// writerSetupVariable passes a childSetup, as JSON, to the child.
 	writerSetupVariable = "BENCH_WRITER_SETUP"
 )
 
-type writerSetup struct {
+type childSetup struct {
 	Store   ClusterSpec
 	Options Options
 	Origin  time.Time
+}
+
+// newChildCommand returns a command that repeats this process's, and finds its childSetup in variable.
+func newChildCommand(ctx context.Context, variable string, options Options, info StoreInfo, origin time.Time) (*exec.Cmd, error) {
+	setup, err := json.Marshal(childSetup{ClusterSpec{Endpoints: info.Endpoints, ClientCertificate: info.ClientCertificate, Retention: info.Retention}, options, origin})
+	command := exec.CommandContext(ctx, options.ChildArgv[0], options.ChildArgv[1:]...)
+	command.Stderr, command.Env = os.Stderr, append(os.Environ(), variable+"="+string(setup))
+	return command, err
 }
 
 type pipePair struct {
@@ -53,7 +60,7 @@ func servePool(ctx context.Context, runPlan plan, origin time.Time, store Store,
 
 // serveWriters is the child.
 func serveWriters(ctx context.Context, driver Driver, encodedSetup string) error {
-	var setup writerSetup
+	var setup childSetup
 	if err := json.Unmarshal([]byte(encodedSetup), &setup); err != nil {
 		return err
 	}
@@ -78,14 +85,12 @@ func serveWriters(ctx context.Context, driver Driver, encodedSetup string) error
 // waitForExit must be called after that.
 func (r *run) startWriters(ctx context.Context) (waitForExit func(), err error) {
 	var serve func() error
-	if argv := r.options.WriterArgv; len(argv) == 0 {
+	if len(r.options.ChildArgv) == 0 {
 		clientEnd, serverEnd := net.Pipe()
 		r.writers = rpc.NewClient(clientEnd)
 		serve = func() error { return servePool(ctx, r.plan, r.recorder.origin, r.store, serverEnd) }
 	} else {
-		setup, setupErr := json.Marshal(writerSetup{ClusterSpec{Endpoints: r.info.Endpoints, ClientCertificate: r.info.ClientCertificate, Retention: r.info.Retention}, r.options, r.recorder.origin})
-		command := exec.CommandContext(ctx, argv[0], argv[1:]...)
-		command.Stderr, command.Env = os.Stderr, append(slices.Clip(os.Environ()), writerSetupVariable+"="+string(setup))
+		command, setupErr := newChildCommand(ctx, writerSetupVariable, r.options, r.info, r.recorder.origin)
 		input, inputErr := command.StdinPipe()
 		output, outputErr := command.StdoutPipe()
 		if err := errors.Join(setupErr, inputErr, outputErr, command.Start()); err != nil {
@@ -114,14 +119,16 @@ func (r *run) fetchWriterReport() WriterReport {
 	if err != nil {
 		return WriterReport{}
 	}
-	r.writerTotals.Store(&WriterReport{Violations: report.Violations, FailedWrites: report.FailedWrites, CPUTime: report.CPUTime})
+	totals := report
+	totals.Outcomes = nil
+	r.writerTotals.Store(&totals)
 	return report
 }
 
 // readGeneratorCPUTime returns the CPU time of this process and the writers'.
 func (r *run) readGeneratorCPUTime() time.Duration {
 	r.recorder.collect()
-	if len(r.options.WriterArgv) == 0 {
+	if len(r.options.ChildArgv) == 0 {
 		return readProcessCPUTime()
 	}
 	return readProcessCPUTime() + r.writerTotals.Load().CPUTime

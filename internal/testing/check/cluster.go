@@ -47,6 +47,8 @@ type faultyCluster struct {
 	retired map[int]bool
 	// exitingNodes have a fault after which they must exit.
 	exitingNodes []int
+	// primarySite is that of the last healthy status.
+	primarySite string
 }
 
 // selectFaults returns the kinds that options name, or all that the nodes support.
@@ -59,8 +61,11 @@ func selectFaults(ctx context.Context, options *Options) ([]faultKind, error) {
 	isUnsupported := func(kind faultKind) bool {
 		return kind.needsHooks && !hasHooks || kind.needsSmallLimits && !hasSmallLimits
 	}
+	hasWrongSites := func(kind faultKind) bool {
+		return kind.needsSites && !options.HasSites || kind.needsOneSite && options.HasSites
+	}
 	if len(names) == 0 {
-		return slices.DeleteFunc(slices.Clone(faultKinds), isUnsupported), nil
+		return slices.DeleteFunc(slices.DeleteFunc(slices.Clone(faultKinds), isUnsupported), hasWrongSites), nil
 	}
 	var kinds []faultKind
 	for _, name := range names {
@@ -70,6 +75,9 @@ func selectFaults(ctx context.Context, options *Options) ([]faultKind, error) {
 		}
 		if isUnsupported(faultKinds[index]) {
 			return nil, fmt.Errorf("%w: fault %s needs a node binary with fault hooks, or with small limits too (docs/checking.md)", client.ErrInvalidArgument, name)
+		}
+		if hasWrongSites(faultKinds[index]) {
+			return nil, fmt.Errorf("%w: fault %s needs --sites=%t", client.ErrInvalidArgument, name, !options.HasSites)
 		}
 		kinds = append(kinds, faultKinds[index])
 	}
@@ -170,6 +178,9 @@ func (c *faultyCluster) awaitHealth(ctx context.Context) (status *rootdiffv1.Sta
 			shards := slices.DeleteFunc(status.Shards, func(shard *rootdiffv1.GroupStatus) bool { return len(shard.Problems)+len(shard.LeavingNodeIds) == 0 })
 			return fmt.Errorf("the cluster is not healthy: %v; metadata: %v; shards: %v", status.Problems, status.Metadata, shards)
 		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.primarySite = status.Config.PrimarySite
 		return nil
 	})
 	return status, err

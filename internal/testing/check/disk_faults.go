@@ -2,7 +2,9 @@ package check
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +17,8 @@ const (
 	// stopDuration is enough for the threads of a process to stop after SIGSTOP.
 	stopDuration     = 50 * time.Millisecond
 	damagedFileCount = 4
+	// exposingWriteCount lost writes include keys that no later write replaces.
+	exposingWriteCount = 100
 )
 
 // drawDiskTarget returns the node whose data may be destroyed.
@@ -72,6 +76,37 @@ func (f *injection) drawShardPeers(target int) (first, second []int) {
 	return peers[:len(peers)/2], peers[len(peers)/2:]
 }
 
+// awaitCommits waits, for up to Options.CommitTimeout, until each shard that has a replica on all of the nodes at indexes has
+// acknowledged exposingWriteCount writes that were issued after this call.
+func (f *injection) awaitCommits(indexes []int) {
+	if f.run.CommitTimeout == 0 {
+		return
+	}
+	start := f.run.getTime()
+	if err := retryUntilSuccess(f.ctx, f.run.CommitTimeout, func(context.Context) error {
+		counts := make([]int, len(f.status.Shards))
+		f.run.record(func(h *History) {
+			for _, write := range slices.Backward(h.Writes) {
+				if write.Call < start {
+					break
+				}
+				if write.Outcome == OutcomeChanged {
+					counts[write.Shard]++
+				}
+			}
+		})
+		for shard, status := range f.status.Shards {
+			lacksNode := slices.ContainsFunc(indexes, func(index int) bool { return !slices.Contains(status.NodeIds, f.getNodeID(index)) })
+			if !lacksNode && counts[shard] < exposingWriteCount {
+				return fmt.Errorf("shard %d acknowledged %d of %d writes within %s", shard, counts[shard], exposingWriteCount, f.run.CommitTimeout)
+			}
+		}
+		return nil
+	}); err != nil {
+		f.addDetail("%v", err)
+	}
+}
+
 // electFromOldDisk commits writes on a bare majority of one shard's replicas. It then leaves only the
 // replicas that missed them running, together with one of the majority on an older disk.
 func (f *injection) electFromOldDisk() error {
@@ -83,11 +118,14 @@ func (f *injection) electFromOldDisk() error {
 	if err := f.copyDisk(target); err != nil {
 		return err
 	}
+	replicas := slices.Concat(lagging, current, []int{target})
+	f.awaitCommits(replicas)
 	for _, index := range slices.Concat(current, []int{target}) {
 		f.Kill(index)
 	}
 	err := errors.Join(f.restoreDisk(target), f.startNodes(target), f.startNodes(lagging...))
 	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.awaitCommits(replicas)
 	f.holdFault()
 	return errors.Join(err, f.startNodes(current...))
 }

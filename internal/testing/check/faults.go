@@ -24,6 +24,8 @@ type faultKind struct {
 	needsWrites bool
 	// needsSettling marks those after which a status from before the fault must not count as recovery.
 	needsSettling bool
+	// needsSites marks those for a cluster with Options.HasSites, and needsOneSite those for any other.
+	needsSites, needsOneSite bool
 }
 
 var faultKinds = []faultKind{
@@ -63,11 +65,14 @@ var faultKinds = []faultKind{
 	{name: "no_descriptors", inject: newDiskFault(FaultNoDescriptors, 0, 0), needsHooks: true, needsSmallLimits: true, needsWrites: true},
 	{name: "disk_full", inject: (*injection).fillDisks, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "clock_jump", inject: (*injection).jumpClocks, needsHooks: true},
-	{name: "add_node", inject: (*injection).addNode, needsSettling: true},
+	{name: "add_node", inject: (*injection).addNode, needsSettling: true, needsOneSite: true},
 	{name: "drain_node", inject: (*injection).drainNode, needsSettling: true},
-	{name: "remove_node", inject: func(f *injection) error { return f.removeNode(false) }, needsSettling: true},
-	{name: "replace_node", inject: func(f *injection) error { return f.removeNode(true) }, needsSettling: true},
+	{name: "remove_node", inject: func(f *injection) error { return f.removeNode(false) }, needsSettling: true, needsOneSite: true},
+	{name: "replace_node", inject: func(f *injection) error { return f.removeNode(true) }, needsSettling: true, needsOneSite: true},
 	{name: "lost_quorum", inject: (*injection).loseQuorum, needsSettling: true},
+	{name: "cut_site_link", inject: (*injection).cutSiteLink, needsSites: true, needsWrites: true},
+	{name: "switchover", inject: (*injection).switchSites, needsSites: true, needsWrites: true, needsSettling: true},
+	{name: "lost_site", inject: (*injection).loseSite, needsSites: true, needsSettling: true},
 	{name: "overlap", inject: (*injection).overlapNetworkFault, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_repair", inject: (*injection).cutPowerDuringRepair, needsHooks: true, needsWrites: true, needsSettling: true},
 	{name: "power_loss_in_move", inject: (*injection).cutPowerDuringMove, needsHooks: true, needsWrites: true, needsSettling: true},
@@ -80,6 +85,16 @@ var faultKinds = []faultKind{
 func ListFaults() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
+	}
+	return names
+}
+
+// ListSiteFaults returns the names of the fault kinds that need Options.HasSites.
+func ListSiteFaults() (names []string) {
+	for _, kind := range faultKinds {
+		if kind.needsSites {
+			names = append(names, kind.name)
+		}
 	}
 	return names
 }
@@ -109,8 +124,9 @@ func (f *injection) holdFault() {
 	f.sleepBetween(100*time.Millisecond, 1500*time.Millisecond)
 }
 
-func (f *injection) drawNodes(count int) []int {
-	members := f.listMembers()
+func (f *injection) drawNodes(count int) []int { return f.drawAmong(f.listMembers(), count) }
+
+func (f *injection) drawAmong(members []int, count int) []int {
 	f.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	for _, index := range members[:count] {
 		f.addDetail("node%d", index+1)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -21,7 +22,7 @@ const (
 // degradeNode makes one node half-dead by alternating setFault(true) for faultTime with setFault(false) for
 // normalTime, or without interruption if normalTime is 0. It records a failure unless the node's work moves.
 func (f *injection) degradeNode(faultTime, normalTime time.Duration, setFault func(index int, isActive bool) error) error {
-	index := f.drawNodes(1)[0]
+	index := f.drawAmong(f.listPrimaryNodes(), 1)[0] // A standby node has no work to give away.
 	ctx, cancel := context.WithCancel(f.ctx)
 	result := make(chan error, 1)
 	go func() {
@@ -87,20 +88,20 @@ func newDiskFault(fault DiskFault, faultTime, normalTime time.Duration) func(*in
 
 // stallSpaceQuery blocks a call that no request needs, on all nodes. They must stay ready.
 func (f *injection) stallSpaceQuery() (err error) {
-	// The delays of the previous fault can still make a node unhealthy.
-	wait.Sleep(f.ctx, healthWindow)
-	if err := f.awaitPath(f.ctx, "/readyz"); err != nil {
-		return err
-	}
-	members := f.listMembers()
+	members, startedAt := f.listMembers(), time.Now()
 	for _, index := range members {
 		err = errors.Join(err, f.GetDisk(index).SetFault(FaultStalledSpaceQuery, true))
 	}
 	f.holdFault()
+	// The delays of the previous fault can still make a node unhealthy. Unlike a status that statfs causes, that ends while statfs blocks.
 	for _, index := range members {
-		if _, fetchErr := f.FetchPath(f.ctx, index, "/readyz"); fetchErr != nil && f.ctx.Err() == nil {
+		if _, fetchErr := f.FetchPath(f.ctx, index, "/readyz"); fetchErr != nil && f.ctx.Err() == nil && !strings.Contains(fetchErr.Error(), " is unhealthy: ") {
 			f.run.recordFailure("node%d is not ready while statfs blocks: %v", index+1, fetchErr)
 		}
+	}
+	wait.Sleep(f.ctx, healthWindow-time.Since(startedAt))
+	err = errors.Join(err, f.awaitPath(f.ctx, "/readyz"))
+	for _, index := range members {
 		err = errors.Join(err, f.GetDisk(index).SetFault(FaultStalledSpaceQuery, false))
 	}
 	return err

@@ -58,8 +58,13 @@ func (r *run) runHeldConsumer(ctx context.Context) {
 // readHeldDiff reads a diff from a held root. If its target expires, it repeats the diff until one is done,
 // refused for another reason, or cancelled.
 func (r *run) readHeldDiff(ctx context.Context, random *rand.Rand, shard uint32, from deliveredRoot) {
-	filter := r.drawFilter(random)
-	options := client.DiffOptions{Shard: shard, From: from.cursor, Prefixes: convertPrefixes(filter.Prefixes), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
+	filter, cursor := r.drawFilter(random), from.cursor
+	// The readers may not reopen the consumer's slot, so its range ends either way. A cursor without the slot needs no metadata group.
+	if info, err := client.ParseCursor(cursor); err == nil && random.IntN(2) == 0 {
+		info.Slot = client.SlotID{}
+		cursor = info.GetCursor()
+	}
+	options := client.DiffOptions{Shard: shard, From: cursor, Prefixes: convertPrefixes(filter.Prefixes), KeysOnly: filter.KeysOnly, OldValues: filter.OldValues}
 	for isRepeat := false; ; isRepeat = true {
 		diff := &Diff{Shard: shard, From: &from.Root, Filter: filter, IsHeld: true}
 		r.readDiff(ctx, random, diff, options)
@@ -71,13 +76,12 @@ func (r *run) readHeldDiff(ctx context.Context, random *rand.Rand, shard uint32,
 	}
 }
 
-// hasExpiredTarget reports whether d was refused after its target's retention period. Without a slot, a hold keeps only the source.
+// hasExpiredTarget reports whether d was refused after its target's retention period. Without an open slot, a hold keeps only the source.
 func (d *Diff) hasExpiredTarget(retention time.Duration) bool {
 	return d.IsRefused && len(d.Targets) > 0 && d.Return-max(d.Call, d.TargetCall) >= retention
 }
 
-// followBriefly returns the last complete root of each shard. Its cursor has no slot, which each diff would reopen, so that
-// the held range would never end.
+// followBriefly returns the last complete root of each shard.
 func (r *run) followBriefly(ctx context.Context, shards []uint32) (map[uint32]deliveredRoot, error) {
 	store, err := r.newRoleClient(roleRead)
 	if err != nil {
@@ -94,12 +98,7 @@ func (r *run) followBriefly(ctx context.Context, shards []uint32) (map[uint32]de
 	roots := map[uint32]deliveredRoot{}
 	err = store.Follow(ctx, client.FollowOptions{Shards: shards, ConsumerName: "held"}, func(_ context.Context, batch *client.Batch) error {
 		if batch.Done {
-			info, err := client.ParseCursor(batch.Cursor)
-			if err != nil {
-				return err
-			}
-			info.Slot = client.SlotID{}
-			roots[batch.Shard] = deliveredRoot{convertRoot(batch.Position, batch.Root), info.GetCursor(), r.getTime()}
+			roots[batch.Shard] = deliveredRoot{convertRoot(batch.Position, batch.Root), batch.Cursor, r.getTime()}
 		}
 		if len(roots) == len(shards) {
 			stopLater()

@@ -67,13 +67,14 @@ func (r *run) refreshTopology(ctx context.Context) {
 	}
 }
 
-// drawHTTPAddress returns the address of a member, which may be down.
+// drawHTTPAddress returns the address of a member, which may be down. A standby node would take a round trip between the sites
+// for each of the checker's small pages.
 func (r *run) drawHTTPAddress(random *rand.Rand) string {
 	if r.cluster == nil {
 		nodes := r.topology.Load().Nodes
 		return nodes[random.IntN(len(nodes))].HttpAddress
 	}
-	members := r.cluster.listMembers()
+	members := r.cluster.listPrimaryNodes()
 	return r.cluster.ListNodes()[members[random.IntN(len(members))]].HTTPAddress
 }
 

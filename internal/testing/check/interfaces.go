@@ -11,7 +11,7 @@ import (
 )
 
 // Node describes a node of a Cluster.
-type Node struct{ GRPCAddress, HTTPAddress, Zone string }
+type Node struct{ GRPCAddress, HTTPAddress, Site, Zone string }
 
 // Cluster is an initialized cluster with TLS, into which faults can be injected. It consists of local processes, or is
 // simulated. Nodes are named by their index in ListNodes.

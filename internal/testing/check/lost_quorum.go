@@ -9,6 +9,8 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/linkfault"
 )
 
@@ -22,6 +24,15 @@ func (f *injection) loseQuorum() error {
 	for _, index := range lost {
 		f.addDetail("node%d", index+1)
 		request.LostNodeIds = append(request.LostNodeIds, f.getNodeID(index))
+	}
+	return f.loseNodes(lost, request)
+}
+
+// loseNodes returns once empty nodes have replaced the lost ones, which request declares.
+func (f *injection) loseNodes(lost []int, request *rootdiffv1.RecoverRequest) error {
+	var lostIDs []uint32
+	for _, index := range lost {
+		lostIDs = append(lostIDs, f.getNodeID(index))
 	}
 	wasPaused := f.run.isPaused.Swap(true)
 	f.GetNetwork().Block([]int{linkfault.Clients}, f.listMembers())
@@ -48,13 +59,25 @@ func (f *injection) loseQuorum() error {
 	}
 	f.damagedNode = -1
 	f.holdFault()
+	if err := f.callAdmin(f.ctx, removeUnknownMember); err != nil {
+		return err
+	}
 	return f.callAdmin(f.ctx, func(ctx context.Context, admin rootdiffv1.AdminClient) error {
 		response, err := admin.ListNodes(ctx, &rootdiffv1.ListNodesRequest{})
-		if slices.ContainsFunc(response.GetNodes(), func(node *rootdiffv1.NodeStatus) bool { return slices.Contains(request.LostNodeIds, node.Id) }) {
-			return fmt.Errorf("some of the lost nodes %v are still members", request.LostNodeIds)
+		if slices.ContainsFunc(response.GetNodes(), func(node *rootdiffv1.NodeStatus) bool { return slices.Contains(lostIDs, node.Id) }) {
+			return fmt.Errorf("some of the lost nodes %v are still members", lostIDs)
 		}
 		return err
 	})
+}
+
+// removeUnknownMember is the runbook's step for the shards of the exclusive group that no running member had at the recovery.
+func removeUnknownMember(ctx context.Context, admin rootdiffv1.AdminClient) error {
+	_, err := admin.RemoveConsumer(ctx, &rootdiffv1.RemoveConsumerRequest{Name: "check-" + (&SharedCopy{}).getKind(), Member: wire.UnknownMemberID})
+	if err != nil && apierror.Convert(err).Code == apierror.NotFound {
+		return nil
+	}
+	return err
 }
 
 // drawLostNodes includes the node that may be damaged, and leaves every group a replica.

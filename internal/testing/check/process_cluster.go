@@ -36,8 +36,12 @@ func startProcessCluster(ctx context.Context, options *Options) (_ *processClust
 	defer cancel()
 	c := &processCluster{}
 	c.SetExitHandler(func(int, error) {}) // An exit fails the start.
+	var sites []string
+	if options.HasSites {
+		sites = SiteNames
+	}
 	c.Cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary: options.Binary, Directory: options.Directory, Temporary: true, Proxies: true, TLS: true,
+		Binary: options.Binary, Directory: options.Directory, Temporary: true, Proxies: true, TLS: true, Sites: sites,
 		NodeCount: options.NodeCount, ShardCount: options.ShardCount, ReplicaCount: options.ReplicaCount, Retention: options.Retention,
 		// A small cache makes diffs read segment files.
 		ExtraArguments: []string{"--cache-size=16MiB", "--memory-limit=1GiB", "--scrub-period=" + ScrubPeriod.String()},
@@ -49,7 +53,7 @@ func startProcessCluster(ctx context.Context, options *Options) (_ *processClust
 
 func (c *processCluster) ListNodes() (nodes []Node) {
 	for _, node := range c.Nodes() {
-		nodes = append(nodes, Node{node.GRPCAddress, node.HTTPAddress, node.Zone})
+		nodes = append(nodes, Node{node.GRPCAddress, node.HTTPAddress, node.Site, node.Zone})
 	}
 	return nodes
 }

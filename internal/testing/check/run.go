@@ -61,6 +61,11 @@ type Options struct {
 	NodeCount, ReplicaCount int
 	Retention               time.Duration
 	Faults                  []string
+	// CommitTimeout, if above 0, bounds the waits of old_disk_election and leftover_marker for the commits that expose a planted
+	// bug on a slow machine. A correct cluster commits nothing from the restored disk, so it is unavailable for that much longer.
+	CommitTimeout time.Duration
+	// HasSites gives the cluster a primary and a standby site, each with NodeCount nodes.
+	HasSites bool
 	// Cluster, if set, is a simulated one that replaces the local processes. It supports all faults, has the size and retention that the
 	// fields above describe, and its clients use Client.Dial.
 	Cluster Cluster
@@ -88,7 +93,7 @@ func (o *Options) validate() error {
 		problem = "a shared cluster or a fault window needs endpoints"
 	case !isExternal && (o.ReplicaCount < 3 || o.NodeCount <= o.ReplicaCount):
 		problem = fmt.Sprintf("%d nodes and %d replicas: expected at least 3 replicas and more nodes than replicas", o.NodeCount, o.ReplicaCount)
-	case isExternal && len(o.Faults) > 0:
+	case isExternal && (len(o.Faults) > 0 || o.HasSites):
 		problem = "faults cannot be injected into a cluster at endpoints"
 	case o.FaultsUntil != 0 && (o.FaultsFrom < MinDuration || o.FaultsUntil <= o.FaultsFrom || o.FaultsUntil > o.Duration):
 		problem = fmt.Sprintf("the fault window is %s to %s, expected within %s to %s", o.FaultsFrom, o.FaultsUntil, MinDuration, o.Duration)
@@ -173,6 +178,11 @@ func Record(ctx context.Context, options Options) (_ *Recording, err error) {
 			options.Cluster = processes
 		}
 		r.cluster = newFaultyCluster(r, options.Cluster, kinds)
+		if options.HasSites {
+			if err := r.cluster.createStandbySite(ctx); err != nil {
+				return nil, err
+			}
+		}
 		if err := r.cluster.createTokens(ctx); err != nil {
 			return nil, err
 		}

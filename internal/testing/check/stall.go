@@ -93,6 +93,20 @@ func (r *run) awaitLargeValues(ctx context.Context) {
 	}
 }
 
+// awaitPipelinedWrites waits for the writes issued before issuedUntil, whose latency the first fault must not affect.
+func (r *run) awaitPipelinedWrites(ctx context.Context, issuedUntil time.Duration) {
+	_ = retryUntilSuccess(ctx, maxStalledLatency, func(context.Context) error { // The validator reports a timeout.
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		for _, write := range r.history.Writes {
+			if write.IsPipelined && write.Call < issuedUntil && write.Return == 0 {
+				return errors.New("a write is in flight")
+			}
+		}
+		return nil
+	})
+}
+
 // stallSubscribers is the fault-free start of a run. It lasts until a root must have expired, if the
 // retention period is short enough for that.
 func (r *run) stallSubscribers(ctx context.Context) {
@@ -140,6 +154,7 @@ func (r *run) stallSubscribers(ctx context.Context) {
 		stall.Subscribers = append(stall.Subscribers, <-results)
 	}
 	r.record(func(h *History) { h.Stall = stall })
+	r.awaitPipelinedWrites(ctx, stall.End)
 	if delay := r.getTime() - r.FaultsFrom; r.OnFaultWindow != nil && delay > 0 {
 		r.FaultsFrom, r.FaultsUntil, r.Duration = r.FaultsFrom+delay, r.FaultsUntil+delay, r.Duration+delay
 	}

@@ -67,15 +67,24 @@ func (f *injection) restoreDiskWithLeftoverMarker() error {
 		return err
 	}
 	f.sleepBetween(settleDuration, 2*time.Second)
+	// The target needs all replicas for its recovery, and commits nothing before that ends.
+	if f.run.CommitTimeout > 0 {
+		if _, err := f.awaitHealth(f.ctx); err != nil {
+			return err
+		}
+	}
 	for _, index := range lagging {
 		f.Kill(index)
 	}
 	f.sleepBetween(time.Second, 2*time.Second)
+	replicas := slices.Concat(lagging, current, []int{target})
+	f.awaitCommits(replicas)
 	for _, index := range slices.Concat(current, []int{target}) {
 		f.Kill(index)
 	}
 	err := errors.Join(f.GetDisk(target).RestoreCopy(), f.SwapMarkerDirectory(target), f.startNodes(target), f.startNodes(lagging...))
 	f.sleepBetween(1500*time.Millisecond, 2*time.Second)
+	f.awaitCommits(replicas)
 	f.holdFault()
 	return errors.Join(err, f.startNodes(current...))
 }

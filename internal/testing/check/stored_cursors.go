@@ -69,7 +69,7 @@ func (g *sharingGroup) startMember(ctx context.Context, id string) *groupMember 
 	memberContext, cancel := context.WithCancel(ctx)
 	member := &groupMember{cancel: cancel}
 	g.processes.Go(func() {
-		options := client.FollowOptions{Group: "check-" + g.copied.getKind(), GroupMember: id, StoreCursors: true, FencedSink: g.copied.IsFenced}
+		options := client.FollowOptions{Group: "check-" + g.copied.getKind(), GroupMember: id, StoreCursors: true, FencedSink: g.copied.IsFenced, StandbyOnly: g.HasSites}
 		g.followAsMember(memberContext, member, options, &g.copied.Errors, func(_ context.Context, batch *client.Batch) error {
 			return g.applyBatch(memberContext, member, batch)
 		})

@@ -24,6 +24,8 @@ type Faults struct {
 	isolated     map[int]bool
 	delays       map[int]time.Duration
 	lossPercents map[int]int
+	// distances is no fault, so Heal keeps it.
+	distances map[Link]time.Duration
 	// Replaced is closed when a newer set takes effect.
 	Replaced chan struct{}
 }
@@ -39,7 +41,7 @@ func (f *Faults) DrawLoss(link Link) bool {
 }
 
 // GetDelay returns the delay that is added to link.
-func (f *Faults) GetDelay(link Link) time.Duration { return f.delays[link.From] }
+func (f *Faults) GetDelay(link Link) time.Duration { return f.delays[link.From] + f.distances[link] }
 
 // Table holds the current Faults. It is safe for concurrent use.
 type Table struct {
@@ -51,7 +53,7 @@ type Table struct {
 // NewTable returns a Table without faults, which calls onChange after each change.
 func NewTable(onChange func()) *Table {
 	t := &Table{onChange: onChange}
-	t.current.Store(&Faults{map[Link]bool{}, map[int]bool{}, map[int]time.Duration{}, map[int]int{}, make(chan struct{})})
+	t.current.Store(&Faults{map[Link]bool{}, map[int]bool{}, map[int]time.Duration{}, map[int]int{}, map[Link]time.Duration{}, make(chan struct{})})
 	return t
 }
 
@@ -63,7 +65,7 @@ func (t *Table) updateFaults(change func(*Faults)) {
 	defer t.updateMutex.Unlock()
 	previous := t.current.Load()
 	next := &Faults{maps.Clone(previous.blocked), maps.Clone(previous.isolated),
-		maps.Clone(previous.delays), maps.Clone(previous.lossPercents), make(chan struct{})}
+		maps.Clone(previous.delays), maps.Clone(previous.lossPercents), maps.Clone(previous.distances), make(chan struct{})}
 	change(next)
 	t.current.Store(next)
 	close(previous.Replaced)
@@ -96,6 +98,17 @@ func (t *Table) Partition(side, otherSide []int) {
 // SetDelay delays everything that the node sends.
 func (t *Table) SetDelay(index int, delay time.Duration) {
 	t.updateFaults(func(f *Faults) { f.delays[index] = delay })
+}
+
+// SetDistance adds half of roundTrip to each direction between the two sides. Heal does not end it.
+func (t *Table) SetDistance(side, otherSide []int, roundTrip time.Duration) {
+	t.updateFaults(func(f *Faults) {
+		for _, from := range side {
+			for _, to := range otherSide {
+				f.distances[Link{from, to}], f.distances[Link{to, from}] = roundTrip/2, roundTrip/2
+			}
+		}
+	})
 }
 
 // SetLoss imitates the loss of lossPercent of the packets to and from the node, as a program sees it through TCP: the

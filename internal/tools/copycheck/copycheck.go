@@ -33,18 +33,20 @@ type edit struct {
 }
 
 // sequence orders edits and snapshots. Lines with a version may come in any order, as from the files of a group's members.
-// A line without one follows every line that was loaded before it.
+// A line without one follows every line that was loaded before it, unless it predates versions.
 type sequence struct {
 	// version is the line's own, or else the highest so far of its shard.
 	version    uint64
 	hasVersion bool
+	// predatesVersions marks the output of an earlier release. Its version is 0, and it precedes every line that has one.
+	predatesVersions bool
 	// batch counts the cursor lines before the line.
 	batch int
 }
 
 // precedes is false for two lines of one version, which describe the same state.
 func (s sequence) precedes(other sequence) bool {
-	if s.hasVersion && other.hasVersion {
+	if s.hasVersion && (other.hasVersion || other.predatesVersions) || s.predatesVersions && other.hasVersion {
 		return s.version < other.version
 	}
 	return s.batch < other.batch
@@ -83,7 +85,7 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 	c.batch++
 	return recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
 		for _, entry := range entries {
-			current := sequence{entry.Version, entry.Version > 0, c.batch}
+			current := sequence{entry.Version, entry.Version > 0, entry.PredatesVersions, c.batch}
 			if entry.Kind == recordfile.SnapshotBatchEnd && entry.Shard != nil && isRollback(client.Cursor(entry.Value), client.Cursor(entry.Key)) {
 				c.dropLostEdits(*entry.Shard, current)
 			}
@@ -97,7 +99,7 @@ func (c *Copy) Load(ctx context.Context, input io.Reader, options recordfile.Opt
 			shard := keyspace.LocateKey(entry.Key, c.shardCount)
 			if current.hasVersion {
 				c.highestVersions[shard] = max(c.highestVersions[shard], current.version)
-			} else {
+			} else if !current.predatesVersions {
 				current.version = c.highestVersions[shard]
 			}
 			if edits, isSelected := c.edits[shard]; isSelected {

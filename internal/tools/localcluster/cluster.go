@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -25,7 +26,7 @@ import (
 
 const (
 	clusterFileName = "cluster.json"
-	// joinAddressCount is the number of first nodes through which the others join.
+	// joinAddressCount is the number of first nodes of each site through which the others join.
 	joinAddressCount = 5
 )
 
@@ -40,6 +41,7 @@ type Node struct {
 	DataDirectory string `json:"data_dir"`
 	// Argv starts the node again.
 	Argv    []string `json:"argv"`
+	Site    string   `json:"site,omitempty"`
 	Zone    string   `json:"zone,omitempty"`
 	LogPath string   `json:"log_path"`
 	// ListenAddress is the node's own gRPC listener, which network faults do not affect.
@@ -192,6 +194,7 @@ func (c *Cluster) addMember() (index int, err error) {
 		HTTPAddress:   FormatAddress(ports.HTTP),
 		DataDirectory: filepath.Join(c.config.Directory, name),
 		LogPath:       filepath.Join(c.config.Directory, name+".log"),
+		Site:          c.layout.getSite(index),
 
 		administratorTLS: c.administratorTLS,
 	}
@@ -211,28 +214,35 @@ func (c *Cluster) addMember() (index int, err error) {
 	return index, nil
 }
 
-// selectSeeds returns the members that a node joins through. Stopped ones come last, since they may
-// have been removed from the cluster. It needs c.mutex.
-func (c *Cluster) selectSeeds() []*member {
+// selectSeeds returns the first members of each site, among the first memberCount, for a node to join through. Stopped ones come
+// last, since they may have been removed from the cluster. It needs c.mutex.
+func (c *Cluster) selectSeeds(memberCount int) []*member {
 	var seeds, stopped []*member
-	for _, node := range c.members {
+	for _, node := range c.members[:min(memberCount, len(c.members))] {
 		if node.process != nil && !node.process.IsRunning() {
 			stopped = append(stopped, node)
 		} else {
 			seeds = append(seeds, node)
 		}
 	}
-	return append(seeds, stopped...)[:min(len(c.members), joinAddressCount)]
+	countBySite := map[string]int{}
+	return slices.DeleteFunc(append(seeds, stopped...), func(node *member) bool {
+		countBySite[node.Site]++
+		return countBySite[node.Site] > joinAddressCount
+	})
 }
 
 // buildArgv needs c.mutex.
 func (c *Cluster) buildArgv(index, seedCount int) []string {
 	node := c.members[index]
 	argv := []string{c.config.Binary, "serve", "--data-dir", node.DataDirectory, "--listen", node.ListenAddress, "--http-listen", node.HTTPAddress}
-	for position, seed := range c.selectSeeds() {
-		if position < seedCount && seed != node {
+	for _, seed := range c.selectSeeds(seedCount) {
+		if seed != node {
 			argv = append(argv, "--join", seed.GRPCAddress)
 		}
+	}
+	if node.Site != "" {
+		argv = append(argv, "--site", node.Site)
 	}
 	if node.Zone != "" {
 		argv = append(argv, "--zone", node.Zone)
@@ -246,14 +256,14 @@ func (c *Cluster) buildArgv(index, seedCount int) []string {
 	return slices.Concat(argv, c.formatTLSFlags(certificateHost), c.config.ExtraArguments)
 }
 
-func (c *Cluster) startNode(index int) error { return c.startProcess(index, joinAddressCount) }
+func (c *Cluster) startNode(index int) error { return c.startProcess(index, math.MaxInt) }
 
-// startProcess runs the node's Argv, with only the first seedCount seeds.
+// startProcess runs the node's Argv, with only the first seedCount members as seeds.
 func (c *Cluster) startProcess(index, seedCount int) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	node := c.members[index]
-	node.Argv = c.buildArgv(index, joinAddressCount)
+	node.Argv = c.buildArgv(index, math.MaxInt)
 	// The nodes share the machine, and each would otherwise size its runtime for all of the cores and half of the memory.
 	coreCount := min(max(2, runtime.NumCPU()*5/4/len(c.members)), runtime.NumCPU())
 	isOversubscribed := len(c.members) > 8*runtime.NumCPU()

@@ -40,6 +40,8 @@ type Config struct {
 	// by default because it delays the start by one join per node. Turn it on where people read the IDs.
 	// See journal/interfaces.md.
 	JoinInOrder bool
+	// Sites get NodeCount nodes each, in order. The first is the primary site. Later nodes go to the site with the fewest.
+	Sites []string
 	// Zones are assigned to the nodes in rotation.
 	Zones []string
 

@@ -26,6 +26,20 @@ type layout struct {
 	Initialized  bool        `json:"initialized"`
 	Proxies      bool        `json:"proxies"`
 	Nodes        []nodePorts `json:"nodes"`
+	// Sites is Config.Sites, and SiteSize the number of nodes with which each was created.
+	Sites    []string `json:"sites,omitempty"`
+	SiteSize int      `json:"site_size,omitempty"`
+}
+
+// getSite returns the site of the node at index, or "".
+func (l *layout) getSite(index int) string {
+	switch {
+	case len(l.Sites) == 0:
+		return ""
+	case index < l.SiteSize*len(l.Sites):
+		return l.Sites[index/l.SiteSize]
+	}
+	return l.Sites[index%len(l.Sites)]
 }
 
 type nodePorts struct {
@@ -54,11 +68,15 @@ func loadLayout(config Config) (result layout, nodeCount int, err error) {
 	if result.Version != layoutVersion || len(result.Nodes) == 0 {
 		return layout{}, 0, fmt.Errorf("%s: expected version %d with nodes, actual version %d with %d nodes", path, layoutVersion, result.Version, len(result.Nodes))
 	}
-	nodeCount = cmp.Or(config.NodeCount, len(result.Nodes))
+	nodeCount = cmp.Or(config.NodeCount*max(len(result.Sites), 1), len(result.Nodes))
+	if len(config.Sites) == 0 {
+		config.Sites = result.Sites
+	}
 	for _, setting := range []struct {
 		name              string
 		stored, requested any
 	}{
+		{"sites", fmt.Sprint(result.Sites), fmt.Sprint(config.Sites)},
 		{"node count", len(result.Nodes), min(nodeCount, len(result.Nodes))},
 		{"shard count", result.ShardCount, cmp.Or(config.ShardCount, result.ShardCount)},
 		{"replica count", result.ReplicaCount, cmp.Or(config.ReplicaCount, result.ReplicaCount)},
@@ -86,5 +104,15 @@ func newLayout(config Config) (layout, int, error) {
 	if !slices.Contains([]int{1, 3, 5}, replicaCount) || config.ShardCount > wire.MaxShardCount {
 		return layout{}, 0, fmt.Errorf("replica count %d, shard count %d: expected 1, 3 or 5 replicas and at most %d shards", replicaCount, cmp.Or(config.ShardCount, defaultShardCount), wire.MaxShardCount)
 	}
-	return layout{Version: layoutVersion, ShardCount: cmp.Or(config.ShardCount, defaultShardCount), ReplicaCount: replicaCount, Proxies: config.Proxies}, nodeCount, nil
+	result := layout{Version: layoutVersion, ShardCount: cmp.Or(config.ShardCount, defaultShardCount), ReplicaCount: replicaCount, Proxies: config.Proxies}
+	for index, site := range config.Sites {
+		if err := wire.ValidateSite(site); err != nil {
+			return layout{}, 0, err
+		}
+		if site == "" || slices.Contains(config.Sites[:index], site) {
+			return layout{}, 0, fmt.Errorf("sites are %q: expected distinct names that are not empty", config.Sites)
+		}
+		result.Sites, result.SiteSize = config.Sites, nodeCount
+	}
+	return result, nodeCount * max(len(config.Sites), 1), nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -57,7 +58,7 @@ func (c *Cluster) loadNodeIDs(ctx context.Context, source Node) error {
 		return err
 	}
 	idsByAddress := map[string]uint32{}
-	for _, node := range topology.Nodes {
+	for _, node := range slices.Concat(topology.Nodes, topology.StandbyNodes) {
 		idsByAddress[node.GrpcAddress] = node.Id
 	}
 	c.mutex.Lock()

@@ -46,7 +46,7 @@ type changeFields struct {
 	Shard          *uint32 `json:"shard"`
 	Cursor         string  `json:"cursor"`
 	PreviousCursor string  `json:"previous_cursor"`
-	Version        uint64  `json:"version"`
+	Version        *uint64 `json:"version"`
 	SnapshotBegin  bool    `json:"snapshot_begin"`
 
 	OldValue       unusedField `json:"old_value"`
@@ -117,7 +117,10 @@ func (d *lineDecoder) decodeLine(text []byte, entry *Entry) error {
 	if err := jsonform.CheckUniqueFields(text); err != nil {
 		return err
 	}
-	entry.Shard, entry.Version = d.decoded.Shard, d.decoded.Version
+	entry.Shard, entry.Version, entry.PredatesVersions = d.decoded.Shard, 0, d.decoded.Shard != nil && d.decoded.Version == nil
+	if d.decoded.Version != nil {
+		entry.Version = *d.decoded.Version
+	}
 	return d.decoded.fillEntry(entry)
 }
 

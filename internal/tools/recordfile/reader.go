@@ -95,6 +95,8 @@ type Entry struct {
 	Shard *uint32
 	// Version is the "version" field of follow's output, or 0.
 	Version uint64
+	// PredatesVersions marks a line with Shard and without "version", which follow printed up to format version 3.
+	PredatesVersions bool
 }
 
 // syntax splits and parses the records of one format.

@@ -25,6 +25,8 @@ const (
 // Node is a member of the cluster.
 type Node struct {
 	ID   uint32
+	Site string
+	// Zone is unique across sites.
 	Zone string
 	// Host is equal for the nodes of one machine.
 	Host       string
@@ -49,6 +51,9 @@ func (n *Node) canLead() bool {
 
 func (n *Node) canReceive() bool { return n.canLead() && !n.IsDiskLow && !n.HasFailedMove }
 
+// isGone reports whether the node is being removed, and is not expected to return.
+func (n *Node) isGone() bool { return n.IsDraining && n.Health == Dead }
+
 func (n *Node) isDown() bool { return n.Health == Down || n.Health == Dead }
 
 // Report is a group's configuration according to its leader.
@@ -59,6 +64,8 @@ type Report struct {
 	CaughtUpLearners []uint32
 	// Incomplete lists the members that lack some of the history.
 	Incomplete []uint32
+	// DiskBytes is the size of the leader's replica.
+	DiskBytes uint64
 	// IsCurrent is true if the leader knew the group's present desired nodes when it reported, and had one set of voters.
 	IsCurrent bool
 }
@@ -73,6 +80,12 @@ type Group struct {
 	Nodes []uint32
 	// Leaving may still host it. It is empty unless a move is in progress.
 	Leaving []uint32
+	// Standby should keep a replica without a vote. It shares no node with Nodes.
+	Standby []uint32
+	// HasStandbyCopy is true from the completion of the first standby replica, for as long as the cluster has a standby site.
+	HasStandbyCopy bool
+	// IsCopyingToStandby is an output: the plan waits for a new standby replica on a live node.
+	IsCopyingToStandby bool
 	// Targets are the desired nodes that had no vote when the move in progress added them.
 	Targets []uint32
 	// StalledTargets lists the desired nodes that the group's leader has failed to reach for too long.
@@ -88,9 +101,9 @@ func (g *Group) canChange() bool {
 	return g.Report != nil && g.Report.IsCurrent && len(g.Report.CaughtUp) > len(g.Report.Voters)/2
 }
 
-// isSettled reports whether the group's members are exactly the desired nodes.
+// isSettled reports whether the group's members are exactly the desired nodes, apart from its standby replicas.
 func (g *Group) isSettled() bool {
-	return g.canChange() && len(g.Leaving) == 0 && len(g.Report.Learners) == 0 && g.hasDesiredVoters()
+	return g.canChange() && len(g.Leaving) == 0 && len(subtractIDs(g.Report.Learners, g.Standby)) == 0 && g.hasDesiredVoters()
 }
 
 func (g *Group) hasDesiredVoters() bool {
@@ -112,6 +125,9 @@ func (g *Group) setNodes(nodes []uint32) {
 		g.Report = &report
 	}
 	g.Nodes = nodes
+	if len(g.Standby) > 0 {
+		g.Standby = subtractIDs(g.Standby, nodes)
+	}
 }
 
 // Cluster is the planner's input and output.
@@ -122,6 +138,8 @@ type Cluster struct {
 	Metadata        Group
 	Relays          []uint32
 	SubscriberCount int
+	// Only the nodes of PrimarySite get a role. Those of StandbySite, unless that is empty, get the standby replicas.
+	PrimarySite, StandbySite string
 	// PeakMeanWriteRate is the least mean rate against which a shard counts as hot for the balance of replicas. Without
 	// it, the last shards of a bulk load would be hot from the moment at which the others finish.
 	PeakMeanWriteRate float64

@@ -13,24 +13,36 @@ type nodeLoad struct {
 	Node
 	replicaLoad, leaderLoad float64
 	incomingMoveCount       int
+	// incomingCopyLoad is the sum of getCopyLoad over the node's standby replicas that are not complete.
+	incomingCopyLoad float64
+	// surplusLoad is the part of replicaLoad in standby replicas whose successor is copying.
+	surplusLoad float64
+	// isGone is that of the node in Cluster.Nodes.
+	isGone bool
 }
 
 // plan is the working state of one call.
 type plan struct {
 	*Cluster
+	// Nodes is Cluster.Nodes, except that those outside PrimarySite are draining.
+	Nodes     []Node
 	nodesByID map[uint32]*nodeLoad
 	// receivers are the nodes that can take a replica, in ascending order of replicaLoad.
 	receivers                            []*nodeLoad
 	receiverZoneCount, receiverHostCount int
 	replicaWeights, leaderWeights        []float64
 	moveCount                            int
+	// isSwitching is true while a shard awaits a switchover. The loads are then not final, so no replica moves for their balance.
+	isSwitching bool
 }
 
 func newPlan(cluster *Cluster) *plan {
-	p := &plan{Cluster: cluster, nodesByID: make(map[uint32]*nodeLoad, len(cluster.Nodes))}
+	p := &plan{Cluster: cluster, Nodes: slices.Clone(cluster.Nodes), nodesByID: make(map[uint32]*nodeLoad, len(cluster.Nodes))}
 	loads := make([]nodeLoad, len(cluster.Nodes))
 	for index, node := range cluster.Nodes {
-		loads[index].Node = node
+		loads[index].isGone = node.isGone()
+		node.IsDraining = node.IsDraining || node.Site != cluster.PrimarySite
+		p.Nodes[index], loads[index].Node = node, node
 		p.nodesByID[node.ID] = &loads[index]
 	}
 	p.replicaWeights = computeWeights(cluster.Shards, cluster.PeakMeanWriteRate, func(g *Group) float64 { return g.SustainedWriteRate })
@@ -64,13 +76,16 @@ func Plan(cluster *Cluster) {
 	for shard := range cluster.Shards {
 		p.updateLeaving(&cluster.Shards[shard])
 	}
+	p.planSites()
 	p.planMetadata()
 	p.countMoves()
 	p.evictReplicas(func(n *nodeLoad) bool { return n.Health == Dead })
 	p.evictReplicas(func(n *nodeLoad) bool { return n.IsDraining })
 	p.revertBlockedMoves()
 	p.spreadReplicas()
-	p.balanceReplicas()
+	if !p.isSwitching {
+		p.balanceReplicas()
+	}
 	p.evictLeaders()
 	p.balanceLeaders(maxLeaderChangesPerRound, leaderHysteresis)
 	p.planRelays()
@@ -83,13 +98,13 @@ const (
 	replicasPerCopyset = 32
 )
 
-// PlaceShards returns the initial nodes of each shard. nodes must hold at least replicaCount live nodes.
+// PlaceShards returns the initial nodes of each shard. nodes must hold at least replicaCount live nodes, all of one site.
 //
 // Equally loaded nodes are taken in the order of a random permutation. A small cluster draws one for each shard, so that all
 // nodes share in a failover. A large one keeps it for many shards, which gives a node few peers: it pays for each with
 // packets and wake-ups in every round, whatever the number of shards that they share.
 func PlaceShards(nodes []Node, shardCount, replicaCount int) [][]uint32 {
-	p := newPlan(&Cluster{Nodes: nodes, Shards: make([]Group, shardCount)})
+	p := newPlan(&Cluster{Nodes: nodes, Shards: make([]Group, shardCount), PrimarySite: nodes[0].Site})
 	permutation, shardsPerPermutation := slices.Clone(p.receivers), 1
 	if len(permutation) >= minCopysetNodeFactor*replicaCount {
 		shardsPerPermutation = len(permutation) * replicasPerCopyset / replicaCount
@@ -275,12 +290,12 @@ func (p *plan) isHealthy(group *Group) bool {
 	})
 }
 
-// updateLeaving sets Leaving to the members that the leader still has beyond the desired nodes. Without any, there are no Targets.
+// updateLeaving sets Leaving to the members that the leader still has beyond the desired nodes and the standby learners. Without any, there are no Targets.
 func (p *plan) updateLeaving(group *Group) {
 	if group.Report == nil || !group.Report.IsCurrent {
 		return
 	}
-	leaving := slices.DeleteFunc(subtractIDs(slices.Concat(group.Report.Voters, group.Report.Learners), group.Nodes),
+	leaving := slices.DeleteFunc(subtractIDs(slices.Concat(group.Report.Voters, p.listFormerLearners(group)), group.Nodes),
 		func(id uint32) bool { return p.nodesByID[id] == nil })
 	if len(leaving) != len(group.Leaving) || len(subtractIDs(leaving, group.Leaving)) > 0 {
 		group.Leaving = leaving

@@ -75,7 +75,7 @@ func (p *plan) blocksMove(group *Group, node *nodeLoad) bool {
 // findEviction returns a desired node of group that blocks its move or that mustEvict selects, and a replacement or
 // nil. A move ends only when every desired node is current, so a running node stays while another is down.
 func (p *plan) findEviction(group *Group, mustEvict func(*nodeLoad) bool) (source uint32, target *nodeLoad) {
-	if !group.canChange() {
+	if !group.canChange() || p.isInFormerSite(group) {
 		return 0, nil
 	}
 	isMoving := len(group.Leaving) > 0
@@ -143,7 +143,7 @@ func (p *plan) revertBlockedMoves() {
 // spreadReplicas lowers the number of pairs that share a zone, or keeps it and lowers the number that share a host.
 func (p *plan) spreadReplicas() {
 	for shard := range p.Shards {
-		if group := &p.Shards[shard]; p.isHealthy(group) {
+		if group := &p.Shards[shard]; p.isHealthy(group) && !p.isInFormerSite(group) {
 			source, target := p.findZoneImprovement(group.Nodes)
 			if target == nil {
 				source, target = p.findHostImprovement(group.Nodes)
@@ -166,7 +166,7 @@ func (p *plan) balanceReplicas() {
 	shardsByNode := map[*nodeLoad][]int{}
 	var sources []*nodeLoad
 	for shard := range p.Shards {
-		if !p.isHealthy(&p.Shards[shard]) {
+		if !p.isHealthy(&p.Shards[shard]) || p.isInFormerSite(&p.Shards[shard]) {
 			continue
 		}
 		for _, id := range p.Shards[shard].Nodes {

@@ -25,7 +25,7 @@ func CountRequiredVoters(activeNodeCount, failedNodeCount int) int {
 // one, because a new leader must first learn the state of every node.
 func (p *plan) planMetadata() {
 	group := &p.Metadata
-	if !group.canChange() {
+	if !group.canChange() || p.isInFormerSite(group) {
 		return
 	}
 	nodes := p.chooseMetadataVoters()
@@ -168,7 +168,7 @@ func (p *plan) planRelays() {
 		p.selectReceivers((*Node).canLead) // A relay needs no disk space.
 	}
 	var relays []uint32
-	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown })
+	hasUnknown := slices.ContainsFunc(p.Nodes, func(n Node) bool { return n.Health == Unknown && n.Site == p.PrimarySite })
 	// Relaying and leading the metadata group each cost in proportion to the cluster, so they stay apart where they can.
 	var excluded []uint32
 	nonVoters := slices.DeleteFunc(slices.Clone(p.receivers), func(n *nodeLoad) bool { return slices.Contains(p.Metadata.Nodes, n.ID) })

@@ -12,6 +12,7 @@
 //   - A replica that exists leaves in two steps: it becomes a learner, and a later entry removes it. A replica applies a
 //     configuration once it knows it to be committed, so it may need the former voter's vote until then.
 //   - A former voter is removed only when every desired node votes and has all history.
+//   - A learner on a standby node is neither promoted nor removed, and no step waits for it.
 //
 // The move of a sole voter is the exception to the first rule. Its joint configuration would need both replicas too, so it
 // passes through two voters, of which the first may continue alone. See journal/joint-consensus.md.

@@ -26,7 +26,7 @@ type Step struct {
 
 // Machine is the part of the membership that lasts for one term of a leader. The zero value is ready to use.
 type Machine struct {
-	// newLearners were added in this term and never promoted, so they hold only what the voters have sent them.
+	// newLearners were added for a vote in this term and never promoted, so they hold only what the voters have sent them.
 	newLearners []ReplicaID
 	// creationCount rotates the nodes of SelectMissingNode.
 	creationCount int
@@ -69,21 +69,24 @@ func (m *Machine) SelectMissingNode(c *Configuration, desired []NodeID) NodeID {
 
 // AddLearner returns the step that adds a replica, which has just been created for the present configuration.
 func (m *Machine) AddLearner(v *View, id ReplicaID) Step {
-	if v.IsJoint() || v.FindReplica(id.GetNodeID()) != 0 || !v.isDesired(id) {
+	if v.IsJoint() || v.FindReplica(id.GetNodeID()) != 0 || !v.isDesired(id) && !v.isStandby(id) {
 		return Step{}
 	}
-	m.newLearners = append(m.newLearners, id)
+	if v.isDesired(id) {
+		m.newLearners = append(m.newLearners, id)
+	}
 	return Step{Propose, Configuration{Members: append(slices.Clip(v.Members), id), Voters: v.Voters}}
 }
 
-// removeMember removes a member that no longer exists, or a learner that is no longer needed or can never catch up.
+// removeMember removes a member that no longer exists, or a learner that is no longer needed or can never catch up. A standby
+// learner stays even then, since it may be the only copy in its site.
 func (m *Machine) removeMember(v *View, state State) Step {
 	for index, id := range v.Members {
 		var isRemovable bool
 		switch status := v.Statuses[index]; {
 		case status.Health == Absent:
 			isRemovable = hasMajority(removeID(v.Voters, id), v.isReplicating)
-		case v.IsVoter(id):
+		case v.IsVoter(id), v.isStandby(id), status.IsLastRemoteCopy:
 		case v.isDesired(id):
 			isRemovable = status.IsRecoveryBlocked
 		default:

@@ -50,7 +50,7 @@ func (m *model) drawStatus(maxHealth Health) Status {
 		return healthyStatus
 	}
 	drawBool := func() bool { return m.random.IntN(2) == 0 }
-	return Status{Health(m.random.IntN(int(maxHealth) + 1)), drawBool(), drawBool(), drawBool(), drawBool(), drawBool()}
+	return Status{Health(m.random.IntN(int(maxHealth) + 1)), drawBool(), drawBool(), drawBool(), drawBool(), drawBool(), false}
 }
 
 func (m *model) runStep(getStatus func() Status) {

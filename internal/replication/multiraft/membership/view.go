@@ -28,6 +28,8 @@ type Status struct {
 	CanLead bool
 	// IsRecoveryBlocked is true if the member cannot prove its disk, because a voter is down.
 	IsRecoveryBlocked bool
+	// IsLastRemoteCopy is true if the member has entries that a standby member has yet to store, and that count as stored in two sites.
+	IsLastRemoteCopy bool
 }
 
 // View is the input of a transition.
@@ -36,6 +38,8 @@ type View struct {
 	*Configuration
 	Leader  ReplicaID
 	Desired []NodeID
+	// Standby lists the nodes that should have a learner. It shares no node with Desired.
+	Standby []NodeID
 	// Statuses is indexed like Members.
 	Statuses []Status
 	// GetLocation may be nil if no two nodes fail together.
@@ -47,7 +51,7 @@ type View struct {
 type State uint8
 
 const (
-	// Stable groups have exactly the desired nodes as members, and all of them vote.
+	// Stable groups have exactly the desired nodes as voters, and no learner but on standby nodes.
 	Stable State = iota
 	// Copying groups have other voters than the desired nodes. They create the missing replicas as learners, and wait for them.
 	Copying
@@ -56,7 +60,7 @@ const (
 	// Even groups have an even number of voters, which differs from the desired one. Both one voter more and one less
 	// tolerate more losses. The move of a sole voter has this state in place of Joint.
 	Even
-	// Removing groups have the desired voters, and learners on other nodes.
+	// Removing groups have the desired voters, and learners on nodes that are no standby nodes.
 	Removing
 )
 
@@ -69,7 +73,7 @@ func (v *View) GetState() State {
 		return Even
 	case voterCount != len(v.Desired) || slices.ContainsFunc(v.Voters, v.isUndesired):
 		return Copying
-	case len(v.Members) > voterCount:
+	case slices.ContainsFunc(v.Members, func(id ReplicaID) bool { return v.isUndesired(id) && !v.isStandby(id) }):
 		return Removing
 	}
 	return Stable
@@ -78,6 +82,7 @@ func (v *View) GetState() State {
 func (v *View) getStatus(id ReplicaID) Status { return v.Statuses[slices.Index(v.Members, id)] }
 
 func (v *View) isDesired(id ReplicaID) bool     { return slices.Contains(v.Desired, id.GetNodeID()) }
+func (v *View) isStandby(id ReplicaID) bool     { return slices.Contains(v.Standby, id.GetNodeID()) }
 func (v *View) isUndesired(id ReplicaID) bool   { return !v.isDesired(id) }
 func (v *View) isCurrent(id ReplicaID) bool     { return v.getStatus(id).Health == Current }
 func (v *View) isFailed(id ReplicaID) bool      { return v.getStatus(id).Health >= Failed }

@@ -5,6 +5,7 @@
 //
 // The leadership goes to the least impaired voter that is less impaired than the leader, once a probe has shown that
 // the voter can win an election and replicate. Among unimpaired replicas, placement's preferred one is the better.
+// It also is if all have stalled, since a restarted node would otherwise never lead again on overloaded hosts.
 //
 // Impairments are ordered, so equal faults move nothing. A leader counts only a fault that lasts or repeats, whereas
 // a follower reports one early and remembers it, so a fault that all share is in the followers' reports first.

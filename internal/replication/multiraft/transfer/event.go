@@ -72,6 +72,8 @@ type View struct {
 	Leader        membership.ReplicaID
 	Impairment    Impairment
 	CanAppend     bool
+	// HasStalled is true if the leader would report itself as Stalling if it were a follower.
+	HasStalled bool
 	// FirstIndex is that of the term's first entry.
 	FirstIndex, CommitIndex, LastIndex uint64
 	Voters                             []Voter

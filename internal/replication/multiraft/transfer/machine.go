@@ -121,9 +121,11 @@ func (m *Machine) listCandidates(view *View) (candidates []*Voter, isForced bool
 	}
 	// The election of this leader may have been the remedy for a voter's commit failure, which a probe need not reproduce.
 	acceptsCommitFailure := m.hasBeenUsable || isRequested || impairment > Avoiding
+	isStallShared := view.HasStalled && !slices.ContainsFunc(view.Voters, func(voter Voter) bool { return voter.Impairment == Unimpaired })
 	for index := range view.Voters {
 		voter := &view.Voters[index]
-		isBetter := voter.Impairment < impairment || voter.Impairment == Unimpaired && voter.IsPreferred && m.CanRetry(view.Tick)
+		isNoWorse := voter.Impairment == Unimpaired || voter.Impairment == Stalling && isStallShared && !voter.HasCommitFailure
+		isBetter := voter.Impairment < impairment || isNoWorse && voter.IsPreferred && m.CanRetry(view.Tick)
 		if isBetter && voter.IsCaughtUp && voter.CanAppend && (acceptsCommitFailure || !voter.HasCommitFailure) {
 			candidates = append(candidates, voter)
 		}

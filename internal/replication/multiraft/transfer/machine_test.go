@@ -75,6 +75,24 @@ func TestLeadershipGoesToTheLeastImpairedVoterThatIsBetter(t *testing.T) {
 	}
 }
 
+func TestStallingPreferredVoterSucceedsOnlyIfAllHaveStalled(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*View)
+		expected membership.ReplicaID
+	}{
+		"all have stalled":      {func(*View) {}, 2},
+		"the leader has not":    {func(v *View) { v.HasStalled = false }, 0},
+		"another voter has not": {func(v *View) { v.Voters[1].Impairment = Unimpaired }, 0},
+		"commit failure":        {func(v *View) { v.Voters[0].HasCommitFailure = true }, 0},
+		"unhealthy":             {func(v *View) { v.Voters[0].Impairment = Avoiding }, 0},
+	} {
+		l := newTestLeader()
+		l.view.HasStalled, l.view.Voters[0].IsPreferred, l.view.Voters[0].Impairment, l.view.Voters[1].Impairment = true, true, Stalling, Stalling
+		test.change(&l.view)
+		require.Equal(t, test.expected, l.runUntilAction(timing.TransferRetryTicks).Target, name)
+	}
+}
+
 func TestCandidateThatFailsItsProbeIsSkipped(t *testing.T) {
 	l := newTestLeader()
 	l.view.Impairment, l.canAnswer = Avoiding, func(candidate, voter membership.ReplicaID) bool { return candidate != 2 && voter != 2 }

@@ -4,6 +4,7 @@ package histogram
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // subBucketBits gives 64 buckets per power of two, so a quantile is at most 1.6% too high.
@@ -68,6 +69,15 @@ func (h *Histogram) Merge(other *Histogram) {
 	}
 	h.Count += other.Count
 	h.MaxUs = max(h.MaxUs, other.MaxUs)
+}
+
+// Subtract returns the samples that h has gained since it equalled earlier. Their MaxUs is that of h.
+func (h *Histogram) Subtract(earlier *Histogram) *Histogram {
+	difference := &Histogram{Buckets: slices.Clone(h.Buckets), Count: h.Count - earlier.Count, MaxUs: h.MaxUs}
+	for index, count := range earlier.Buckets {
+		difference.Buckets[index] -= count
+	}
+	return difference
 }
 
 // GetQuantileMs returns an upper bound of the quantile, in milliseconds; 0 without samples.

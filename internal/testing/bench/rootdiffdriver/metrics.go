@@ -16,6 +16,8 @@ import (
 const (
 	scrapeTimeout     = 10 * time.Second
 	scrapeConcurrency = 32
+	// maxTimelineNodeCount bounds the nodes that ReadNodeMetrics reads.
+	maxTimelineNodeCount = 256
 )
 
 // counterNames maps the nodes' metrics to their names in a result.
@@ -53,7 +55,7 @@ func (s *store) getHTTPClient() bench.HTTPClient {
 }
 
 // scrapeMetrics calls visit, never concurrently, with each sample of each node that answers.
-func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit func(name string, value float64)) error {
+func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit func(address, name string, value float64)) error {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	var mutex sync.Mutex
@@ -70,7 +72,7 @@ func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit fun
 					if name == "process_start_time_seconds" {
 						s.restarts.observeStartTime(address, value)
 					}
-					visit(name, value)
+					visit(address, name, value)
 				}
 			}
 			return err
@@ -82,7 +84,7 @@ func (s *store) scrapeMetrics(ctx context.Context, addresses []string, visit fun
 // readCacheLimit returns the first node's cache budget. If that node does not answer the result is 0,
 // which only makes the memory target stricter.
 func (s *store) readCacheLimit(ctx context.Context) (limitBytes int64) {
-	_ = s.scrapeMetrics(ctx, s.httpAddresses[:1], func(metric string, value float64) {
+	_ = s.scrapeMetrics(ctx, s.httpAddresses[:1], func(_, metric string, value float64) {
 		if metric == "rootdiff_cache_limit_bytes" {
 			limitBytes = int64(value)
 		}
@@ -92,7 +94,7 @@ func (s *store) readCacheLimit(ctx context.Context) (limitBytes int64) {
 
 func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
 	counters := map[string]float64{}
-	err := s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
+	err := s.scrapeMetrics(ctx, s.httpAddresses, func(_, metric string, value float64) {
 		if name, found := counterNames[metric]; found {
 			counters[name] += value
 		}
@@ -101,10 +103,37 @@ func (s *store) ReadCounters(ctx context.Context) (map[string]float64, error) {
 	return counters, err
 }
 
+func (s *store) ReadNodeMetrics(ctx context.Context) map[string]bench.NodeMetrics {
+	nodes := map[string]bench.NodeMetrics{}
+	_ = s.scrapeMetrics(ctx, s.httpAddresses[:min(len(s.httpAddresses), maxTimelineNodeCount)], func(address, metric string, value float64) {
+		node := nodes[address]
+		switch metric {
+		case "process_start_time_seconds":
+			node.StartTimeSeconds = value
+		case "rootdiff_queueing_delay_seconds":
+			node.QueueingDelaySeconds = value
+		case "rootdiff_bulk_core_limit":
+			node.CatchUpCoreLimit = value
+		case "rootdiff_log_sync_seconds_total":
+			node.LogSyncSeconds = value
+		case "rootdiff_log_syncs_total":
+			node.LogSyncCount = value
+		case "rootdiff_log_written_bytes_total", "rootdiff_history_written_bytes_total":
+			node.WrittenBytes += value
+		case "rootdiff_refused_writes_total":
+			node.RefusedWriteCount = value
+		case "rootdiff_elections_total":
+			node.ElectionCount = value
+		}
+		nodes[address] = node
+	})
+	return nodes
+}
+
 // ReadUsage reads a local cluster's from /proc, which is cheap and also covers paused and restarted nodes.
 func (s *store) ReadUsage(ctx context.Context) (usage bench.Usage, err error) {
 	if s.local == nil {
-		err = s.scrapeMetrics(ctx, s.httpAddresses, func(metric string, value float64) {
+		err = s.scrapeMetrics(ctx, s.httpAddresses, func(_, metric string, value float64) {
 			switch metric {
 			case "process_cpu_seconds_total":
 				usage.CPUTime += time.Duration(value * float64(time.Second))

@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,6 +42,9 @@ type store struct {
 	clientConfig  client.Config
 	info          bench.StoreInfo
 	httpAddresses []string
+	// addressesByZone has the gRPC addresses. zonedCount counts the connections that prefer a zone.
+	addressesByZone map[string][]string
+	zonedCount      atomic.Int64
 	// local is nil with an existing cluster.
 	local    *localcluster.Cluster
 	restarts restartDetector
@@ -107,8 +112,9 @@ func (s *store) loadTopology(ctx context.Context) error {
 	}
 	s.info.NodeCount, s.info.ShardCount, s.info.ReplicaCount = len(topology.Nodes), int(topology.ShardCount), int(topology.ReplicaCount)
 	s.info.Retention = time.Duration(topology.RetentionMs) * time.Millisecond
+	s.addressesByZone = map[string][]string{}
 	for _, node := range topology.Nodes {
-		s.httpAddresses = append(s.httpAddresses, node.HttpAddress)
+		s.httpAddresses, s.addressesByZone[node.Zone] = append(s.httpAddresses, node.HttpAddress), append(s.addressesByZone[node.Zone], node.GrpcAddress)
 	}
 	return nil
 }
@@ -121,6 +127,12 @@ func (s *store) Connect(options bench.ConnectOptions) (bench.Connection, error) 
 	}
 	config := s.clientConfig
 	config.DialOptions = slices.Clip(config.DialOptions)
+	if options.PrefersZone {
+		zones := slices.Sorted(maps.Keys(s.addressesByZone))
+		zone := zones[int(s.zonedCount.Add(1))%len(zones)]
+		config.Endpoints = s.addressesByZone[zone]
+		config.Zone = zone // scripts/build-release-bench.sh deletes this line for a client without zones.
+	}
 	if options.Dial != nil {
 		config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(options.Dial))
 	}

@@ -1,0 +1,30 @@
+/** The error codes of the API. */
+export type ErrorCode =
+  | "invalid_argument" | "unauthenticated" | "permission_denied" | "not_found" | "write_loop" | "resnapshot" | "condition_failed"
+  | "too_large" | "overloaded" | "slow_subscriber" | "internal" | "unavailable" | "outcome_unknown" | "disk_full";
+
+const TEMPORARY_CODES: ErrorCode[] = ["unavailable", "overloaded", "outcome_unknown", "slow_subscriber", "internal"];
+
+export const isTemporary = (code: ErrorCode): boolean => TEMPORARY_CODES.includes(code);
+
+/** A failure with an error code of the API. A write that fails with any code but outcome_unknown was not applied. */
+export class RootdiffError extends Error {
+  override name = "RootdiffError";
+
+  constructor(readonly code: ErrorCode, message: string, options?: ErrorOptions) {
+    super(message, options);
+  }
+}
+
+/**
+ * Why no node has answered a request. "unreachable" shows that it was not sent. A browser reports that as "disconnected" too.
+ * "foreign" is an answer of another server.
+ */
+export type EndpointProblem = "unreachable" | "disconnected" | "timeout" | "foreign";
+
+/** The failure of one endpoint. Its code is unavailable. */
+export class EndpointError extends RootdiffError {
+  constructor(readonly endpoint: string, readonly problem: EndpointProblem, detail: string, options?: ErrorOptions) {
+    super("unavailable", `${endpoint}: ${detail}`, options);
+  }
+}

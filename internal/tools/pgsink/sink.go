@@ -1,0 +1,186 @@
+// Package pgsink keeps a PostgreSQL table equal to the store.
+//
+// Invariant: the rows of a shard, in the table and among its rejections, change only in a transaction that
+// swaps the shard's cursor. Any number of processes can therefore run at once, and any of them can be killed or paused.
+// See journal/postgres-sink.md.
+package pgsink
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+)
+
+// DefaultConnectionCount is the number of concurrent transactions, which share the syncs of the database's log.
+const DefaultConnectionCount = 8
+
+// responseTimeout ends the wait for a database host that is lost without closing its connections.
+const responseTimeout = time.Minute
+
+// sessionSettings apply to every connection. The timeout releases the row locks of a paused sink when its lease in the
+// group ends. A statement that was prepared while the table was empty would keep its sequential scan, and the
+// cost that a disabled scan adds to a plan would start the JIT compiler.
+const sessionSettings = `SET client_encoding = 'UTF8'; SET idle_in_transaction_session_timeout = '2s'; SET enable_seqscan = off; SET jit = off`
+
+var errOtherPrefixes = errors.New("a sink with another --prefix has taken over the table")
+
+// Config selects the records and their table.
+type Config struct {
+	// DSN is a URL or a keyword string, as in libpq.
+	DSN string
+	// Table is an SQL name, optionally with its schema.
+	Table    string
+	Prefixes [][]byte
+	// Group is the consumer group. The default is derived from the address and the identity of the database, and the table.
+	Group           string
+	ConnectionCount int
+	// Force permits a table with rows that no sink with the same Prefixes wrote. They are replaced or deleted.
+	Force bool
+	// OnStart receives the name of the group once the tables are ready.
+	OnStart func(group string)
+	// OnRejection is called, possibly concurrently, for each batch with records that the table cannot hold.
+	OnRejection func(tableName string, rejections []Rejection)
+	// OnHeartbeat and OnError are as in client.FollowOptions.
+	OnHeartbeat func(staleShards []uint32)
+	OnError     func(err error)
+}
+
+// Rejection is a record that the table cannot hold. The table has no row with its key.
+type Rejection struct {
+	Key, Value []byte
+	Reason     string
+}
+
+type sink struct {
+	config Config
+	pool   *pgxpool.Pool
+	schema *schema
+	hashes *hashCache
+}
+
+// Run follows store until ctx ends or an error is permanent.
+func Run(ctx context.Context, store *client.Client, config Config) error {
+	// The table is claimed for the prefixes before Follow validates them.
+	if err := wire.ValidatePrefixes(config.Prefixes); err != nil {
+		return err
+	}
+	config.Prefixes = keyspace.NormalizePrefixes(config.Prefixes)
+	pool, err := openPool(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	shardCount, err := store.GetShardCount(ctx)
+	if err != nil {
+		return err
+	}
+	schema, err := resolveNames(ctx, pool, config.Table)
+	if err != nil {
+		return err
+	}
+	group := cmp.Or(config.Group, schema.defaultGroup)
+	// A forced claim deletes the rows outside the prefixes, so the cluster must have accepted the sink before it.
+	if config.Force {
+		if err := verifyMembership(ctx, store, group, config); err != nil {
+			return err
+		}
+	}
+	if err := schema.prepareTables(ctx, pool, config); err != nil {
+		return err
+	}
+	s := &sink{config: config, pool: pool, schema: schema, hashes: &hashCache{pool: pool, schema: schema, shardCount: shardCount}}
+	defer s.hashes.discardFile()
+	config.OnStart(group)
+	return store.Follow(ctx, client.FollowOptions{
+		Group: group, Prefixes: config.Prefixes, ReuseBytes: true, Concurrency: config.ConnectionCount,
+		LoadCursors: s.loadCursors, ReadCopy: s.hashes.readCopy, OnHeartbeat: config.OnHeartbeat, OnError: config.OnError,
+	}, s.applyBatch)
+}
+
+// verifyMembership joins group and leaves it without a batch. It fails if the name, the prefixes or the credential are refused.
+func verifyMembership(ctx context.Context, store *client.Client, group string, config Config) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isAccepted atomic.Bool
+	err := store.Follow(ctx, client.FollowOptions{
+		Group: group, Prefixes: config.Prefixes, OnError: config.OnError,
+		OnAssign: func([]uint32) { isAccepted.Store(true); cancel() },
+		LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) {
+			return nil, client.StopFollow(context.Canceled)
+		},
+	}, func(context.Context, *client.Batch) error { return client.StopFollow(context.Canceled) })
+	if isAccepted.Load() {
+		return nil
+	}
+	return err
+}
+
+func openPool(ctx context.Context, config Config) (*pgxpool.Pool, error) {
+	poolConfig, err := pgxpool.ParseConfig(config.DSN)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidArgument, "--dsn: %v", err)
+	}
+	poolConfig.MaxConns = int32(config.ConnectionCount)
+	poolConfig.ConnConfig.ConnectTimeout = cmp.Or(poolConfig.ConnConfig.ConnectTimeout, 10*time.Second)
+	poolConfig.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		_, err := connection.Exec(ctx, sessionSettings)
+		return err
+	}
+	pool, err := pgxpool.NewWithConfig(ctx, poolConfig)
+	if err != nil {
+		return nil, err
+	}
+	if err := pool.Ping(ctx); err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return pool, nil
+}
+
+// loadCursors retries by itself, because an error of its first call would end Follow.
+func (s *sink) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error) {
+	// Another process may have changed the rows since they were hashed.
+	s.hashes.discardFile()
+	for failureCount := 1; ; failureCount++ {
+		cursors, err := s.readCursors(ctx)
+		if errors.Is(err, errOtherPrefixes) {
+			return nil, client.StopFollow(err)
+		} else if err == nil || ctx.Err() != nil {
+			return cursors, err
+		}
+		s.config.OnError(fmt.Errorf("load cursors: %w", err))
+		if err := wait.SleepOrError(ctx, wait.GetBackoff(failureCount, 100*time.Millisecond, 2*time.Second)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *sink) readCursors(ctx context.Context) (map[uint32]client.Cursor, error) {
+	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+	defer cancel()
+	cursors := map[uint32]client.Cursor{}
+	var shard uint32
+	var cursor client.Cursor
+	rows, _ := s.pool.Query(ctx, `SELECT shard, cursor FROM `+s.schema.cursors)
+	if _, err := pgx.ForEachRow(rows, []any{&shard, &cursor}, func() error { cursors[shard] = cursor; return nil }); err != nil {
+		return nil, err
+	}
+	if isEqual, err := s.schema.hasPrefixes(ctx, s.pool, s.config.Prefixes); err != nil {
+		return nil, err
+	} else if !isEqual {
+		return nil, errOtherPrefixes
+	}
+	return cursors, nil
+}
