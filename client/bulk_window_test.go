@@ -89,48 +89,50 @@ func TestBulkWindowsFillALinkAndKeepItsQueueShort(t *testing.T) {
 }
 
 func TestLongDiffRequestsLessWhileItsPagesAreDelayedInTransit(t *testing.T) {
-	t.Parallel()
-	fake, client, expected := startSplittingCluster(t, Config{})
-	// No probe is ever due, so the result does not depend on this process's CPU.
-	queue := &client.cluster.Load().bulkQueue
-	queue.mutex.Lock()
-	queue.schedulingDelay.probeDueAt = math.MaxInt64
-	queue.mutex.Unlock()
-	var lastPageBytes uint32
-	pageCounts := map[uint32]int{}
-	fake.runLocked(func() {
-		fake.modifyPage = func(node *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
-			applyRangeFields(t, request, page, func() int { return fakePageChanges - 1 })
-			// The second page of a node has its shortest transit, since the first may wait for a connection.
-			page.BulkServiceUs, lastPageBytes = 1, request.MaxBytes
-			pageCounts[node.id]++
-			if pageCounts[node.id] > 2 {
-				time.Sleep(5 * targetBulkDelay)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake, client, expected := startSplittingCluster(t, Config{})
+		// No probe is ever due, so the result does not depend on this process's CPU.
+		queue := &client.cluster.Load().bulkQueue
+		queue.mutex.Lock()
+		queue.schedulingDelay.probeDueAt = math.MaxInt64
+		queue.mutex.Unlock()
+		var lastPageBytes uint32
+		pageCounts := map[uint32]int{}
+		fake.runLocked(func() {
+			fake.modifyPage = func(node *fakeNode, request *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) {
+				applyRangeFields(t, request, page, func() int { return fakePageChanges - 1 })
+				// The second page of a node has its shortest transit, since the first may wait for a connection.
+				page.BulkServiceUs, lastPageBytes = 1, request.MaxBytes
+				pageCounts[node.id]++
+				if pageCounts[node.id] > 2 {
+					node.responseDelay += 5 * targetBulkDelay
+				}
 			}
-		}
+		})
+		actual, _, err := readDiff(t, client, DiffOptions{}, 0)
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual)
+		fake.runLocked(func() { assert.Less(t, lastPageBytes, uint32(wire.FullPageBytes)) })
 	})
-	actual, _, err := readDiff(t, client, DiffOptions{}, 0)
-	require.NoError(t, err)
-	assert.Equal(t, expected, actual)
-	fake.runLocked(func() { assert.Less(t, lastPageBytes, uint32(wire.FullPageBytes)) })
 }
 
 func TestProbeFromAnOldRootIsNotTimed(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	putKeys(t, client, "k", 1, "v")
-	fake.runLocked(func() {
-		fake.modifyPage = func(_ *fakeNode, _ *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) { page.BulkServiceUs = 1 }
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client := fake.newClient(t, Config{})
+		putKeys(t, client, "k", 1, "v")
+		fake.runLocked(func() {
+			fake.modifyPage = func(_ *fakeNode, _ *rootdiffv1.PageRead, page *rootdiffv1.PageReadResult) { page.BulkServiceUs = 1 }
+		})
+		cluster := client.cluster.Load()
+		stream, refusal := cluster.selectExchange(0, 0, 0, pageLane)
+		require.Nil(t, refusal)
+		call := cluster.newRead(t.Context(), 0, pagesField)
+		call.setRequest(&rootdiffv1.PageRead{Id: call.id})
+		require.Nil(t, stream.enqueue(nil, call))
+		_, err := client.waitForPage(t.Context(), call)
+		require.NoError(t, err)
 	})
-	cluster := client.cluster.Load()
-	stream, refusal := cluster.selectExchange(0, 0, 0, pageLane)
-	require.Nil(t, refusal)
-	call := cluster.newRead(t.Context(), 0, pagesField)
-	call.setRequest(&rootdiffv1.PageRead{Id: call.id})
-	require.Nil(t, stream.enqueue(nil, call))
-	_, err := client.waitForPage(t.Context(), call)
-	require.NoError(t, err)
 }
 
 func TestShortestTransitExpiresOnlyDuringAPause(t *testing.T) {

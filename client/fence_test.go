@@ -30,43 +30,45 @@ func abandonWrite(t *testing.T, fake *fakeCluster, client *Client, options ...Wr
 }
 
 func TestNoWriteOvertakesARefusedFence(t *testing.T) {
-	t.Parallel()
-	for _, code := range []Code{apierror.PermissionDenied, apierror.Unauthenticated} {
-		// The depths select the session of each write.
-		for _, depths := range [][2]uint32{{0, 0}, {0, 1}, {1, 0}, {1, 1}} {
-			fake := startFakeCluster(t, 1)
-			client := fake.newClient(t, Config{})
-			applyLate := abandonWrite(t, fake, client, WithDepth(depths[0]))
-			fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
-				fake.writeFault = nil
-				return newRefusal(code)
-			})
-			_, err := client.Put(t.Context(), testKey, []byte("refused"), WithDepth(depths[1]))
-			require.ErrorIs(t, err, code, "depths %v", depths)
-			_, err = client.Put(t.Context(), testKey, []byte("later"), WithDepth(depths[1]))
-			require.NoError(t, err)
-			fake.runLocked(func() { applyLate() })
-			require.Equal(t, []string{"later"}, fake.getAppliedValues(), "%s, depths %v", code, depths)
+	runInVirtualTime(t, func(t *testing.T) {
+		for _, code := range []Code{apierror.PermissionDenied, apierror.Unauthenticated} {
+			// The depths select the session of each write.
+			for _, depths := range [][2]uint32{{0, 0}, {0, 1}, {1, 0}, {1, 1}} {
+				fake := startFakeCluster(t, 1)
+				client := fake.newClient(t, Config{})
+				applyLate := abandonWrite(t, fake, client, WithDepth(depths[0]))
+				fake.setWriteFault(func(*fakeNode, *shardWrite, func() *writeAnswer) *writeAnswer {
+					fake.writeFault = nil
+					return newRefusal(code)
+				})
+				_, err := client.Put(t.Context(), testKey, []byte("refused"), WithDepth(depths[1]))
+				require.ErrorIs(t, err, code, "depths %v", depths)
+				_, err = client.Put(t.Context(), testKey, []byte("later"), WithDepth(depths[1]))
+				require.NoError(t, err)
+				fake.runLocked(func() { applyLate() })
+				require.Equal(t, []string{"later"}, fake.getAppliedValues(), "%s, depths %v", code, depths)
+			}
 		}
-	}
+	})
 }
 
 func TestRefusedRetryIsFenced(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	var applyLate func() *writeAnswer
-	fake.setWriteFault(func(_ *fakeNode, _ *shardWrite, apply func() *writeAnswer) *writeAnswer {
-		if applyLate == nil {
-			applyLate = apply
-			return newUncertainRefusal()
-		}
-		fake.writeFault = nil
-		return newRefusal(apierror.Unauthenticated)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client := fake.newClient(t, Config{})
+		var applyLate func() *writeAnswer
+		fake.setWriteFault(func(_ *fakeNode, _ *shardWrite, apply func() *writeAnswer) *writeAnswer {
+			if applyLate == nil {
+				applyLate = apply
+				return newUncertainRefusal()
+			}
+			fake.writeFault = nil
+			return newRefusal(apierror.Unauthenticated)
+		})
+		_, err := client.Put(t.Context(), testKey, []byte("refused"))
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		putValue(t, client, "key", "later")
+		fake.runLocked(func() { applyLate() })
+		require.Equal(t, []string{"later"}, fake.getAppliedValues())
 	})
-	_, err := client.Put(t.Context(), testKey, []byte("refused"))
-	require.ErrorIs(t, err, ErrOutcomeUnknown)
-	putValue(t, client, "key", "later")
-	fake.runLocked(func() { applyLate() })
-	require.Equal(t, []string{"later"}, fake.getAppliedValues())
 }

@@ -109,244 +109,254 @@ func (c *testConsumer) applyBatches(t *testing.T, client *Client, options Follow
 }
 
 func TestFollowIsExactUnderHandlerAndReadFailures(t *testing.T) {
-	t.Parallel()
 	for _, concurrency := range []int{0, 4} {
 		t.Run(fmt.Sprint("concurrency ", concurrency), func(t *testing.T) {
-			t.Parallel()
-			fake := startFakeCluster(t, 6)
-			client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-			putKeys(t, client, "k", 60, "initial")
-			faults := rand.New(rand.NewPCG(1, 0))
-			fake.runLocked(func() {
-				fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error {
-					if faults.IntN(3) == 0 {
-						return apierror.New(apierror.Unavailable, "injected")
+			runInVirtualTime(t, func(t *testing.T) {
+				fake := startFakeCluster(t, 6)
+				client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+				putKeys(t, client, "k", 60, "initial")
+				faults := rand.New(rand.NewPCG(1, 0))
+				fake.runLocked(func() {
+					fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error {
+						if faults.IntN(3) == 0 {
+							return apierror.New(apierror.Unavailable, "injected")
+						}
+						return nil
 					}
-					return nil
-				}
-			})
-			var callCount, loadCount, errorCount, runningCount atomic.Int32
-			var isHandling [6]atomic.Bool
-			options := FollowOptions{Concurrency: concurrency, OnError: func(error) { errorCount.Add(1) }}
-			options.LoadCursors = func(ctx context.Context) (map[uint32]Cursor, error) {
-				assert.Zero(t, runningCount.Load())
-				if loadCount.Add(1) == 2 {
-					return nil, errInjected
-				}
-				return consumer.loadCursors(ctx)
-			}
-			result, _ := runInBackground(t, func(ctx context.Context) error {
-				return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
-					assert.False(t, isHandling[batch.Shard].Swap(true))
-					defer isHandling[batch.Shard].Store(false)
-					assert.LessOrEqual(t, int(runningCount.Add(1)), max(concurrency, 1))
-					defer runningCount.Add(-1)
-					switch callCount.Add(1) % 20 {
-					case 5:
-						return errInjected
-					case 15:
-						// The commit succeeds, but its acknowledgement is lost.
-						return errors.Join(consumer.applyBatch(ctx, batch), errInjected)
-					}
-					return consumer.applyBatch(ctx, batch)
 				})
-			})
-			random := rand.New(rand.NewPCG(2, 0))
-			for range 1500 {
-				if key := fmt.Sprintf("k%02d", random.IntN(80)); random.IntN(3) == 0 {
-					deleteKey(t, client, key)
-				} else {
-					putValue(t, client, key, fmt.Sprint(random.IntN(3)))
+				var callCount, loadCount, errorCount, runningCount atomic.Int32
+				var isHandling [6]atomic.Bool
+				options := FollowOptions{Concurrency: concurrency, OnError: func(error) { errorCount.Add(1) }}
+				options.LoadCursors = func(ctx context.Context) (map[uint32]Cursor, error) {
+					assert.Zero(t, runningCount.Load())
+					if loadCount.Add(1) == 2 {
+						return nil, errInjected
+					}
+					return consumer.loadCursors(ctx)
 				}
-			}
-			consumer.waitForContents(t, result, fake.getContents())
-			assert.Positive(t, errorCount.Load())
-			assert.Equal(t, 6, consumer.snapshotCount)
+				result, _ := runInBackground(t, func(ctx context.Context) error {
+					return client.Follow(ctx, options, func(ctx context.Context, batch *Batch) error {
+						assert.False(t, isHandling[batch.Shard].Swap(true))
+						defer isHandling[batch.Shard].Store(false)
+						assert.LessOrEqual(t, int(runningCount.Add(1)), max(concurrency, 1))
+						defer runningCount.Add(-1)
+						switch callCount.Add(1) % 20 {
+						case 5:
+							return errInjected
+						case 15:
+							// The commit succeeds, but its acknowledgement is lost.
+							return errors.Join(consumer.applyBatch(ctx, batch), errInjected)
+						}
+						return consumer.applyBatch(ctx, batch)
+					})
+				})
+				random := rand.New(rand.NewPCG(2, 0))
+				for range 1500 {
+					if key := fmt.Sprintf("k%02d", random.IntN(80)); random.IntN(3) == 0 {
+						deleteKey(t, client, key)
+					} else {
+						putValue(t, client, key, fmt.Sprint(random.IntN(3)))
+					}
+				}
+				consumer.waitForContents(t, result, fake.getContents())
+				assert.Positive(t, errorCount.Load())
+				assert.Equal(t, 6, consumer.snapshotCount)
+			})
 		})
 	}
 }
 
 func TestFirstLoadCursorsCanStopFollow(t *testing.T) {
-	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{})
-	options := FollowOptions{LoadCursors: func(context.Context) (map[uint32]Cursor, error) { return nil, StopFollow(nil) }}
-	require.NoError(t, client.Follow(t.Context(), options, nil))
+	runInVirtualTime(t, func(t *testing.T) {
+		client := startFakeCluster(t, 1).newClient(t, Config{})
+		options := FollowOptions{LoadCursors: func(context.Context) (map[uint32]Cursor, error) { return nil, StopFollow(nil) }}
+		require.NoError(t, client.Follow(t.Context(), options, nil))
+	})
 }
 
 func TestFollowFinishesStoredDiffFirst(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-	consumer.applyBatches(t, client, FollowOptions{}, 1)
-	putKeys(t, client, "k", 8, "a")
-	consumer.applyBatches(t, client, FollowOptions{}, 1)
-	// The key reverts, so a diff from the old source to the new root would not mention it.
-	deleteKey(t, client, "k00")
-	result, _ := consumer.start(t, client, FollowOptions{})
-	consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] })
-	assert.Equal(t, fake.getContents(), consumer.contents)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+		consumer.applyBatches(t, client, FollowOptions{}, 1)
+		putKeys(t, client, "k", 8, "a")
+		consumer.applyBatches(t, client, FollowOptions{}, 1)
+		// The key reverts, so a diff from the old source to the new root would not mention it.
+		deleteKey(t, client, "k00")
+		result, _ := consumer.start(t, client, FollowOptions{})
+		consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] })
+		assert.Equal(t, fake.getContents(), consumer.contents)
+	})
 }
 
 func TestScenarioSilentGap(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-	putValue(t, client, "removed", "")
-	consumer.applyBatches(t, client, FollowOptions{}, 1)
-	deleteKey(t, client, "removed")
-	putKeys(t, client, "k", 8, "a")
-	fake.expireHistory()
-	result, _ := consumer.start(t, client, FollowOptions{})
-	require.ErrorIs(t, receive(t, result), ErrResnapshotRequired)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+		putValue(t, client, "removed", "")
+		consumer.applyBatches(t, client, FollowOptions{}, 1)
+		deleteKey(t, client, "removed")
+		putKeys(t, client, "k", 8, "a")
+		fake.expireHistory()
+		result, _ := consumer.start(t, client, FollowOptions{})
+		require.ErrorIs(t, receive(t, result), ErrResnapshotRequired)
 
-	// The snapshot's end is signalled although its beginning was in an earlier run.
-	consumer.applyBatches(t, client, FollowOptions{AllowResnapshot: true}, 1)
-	result, _ = consumer.start(t, client, FollowOptions{})
-	consumer.waitForContents(t, result, fake.getContents())
-	assert.Equal(t, 2, consumer.snapshotCount)
+		// The snapshot's end is signalled although its beginning was in an earlier run.
+		consumer.applyBatches(t, client, FollowOptions{AllowResnapshot: true}, 1)
+		result, _ = consumer.start(t, client, FollowOptions{})
+		consumer.waitForContents(t, result, fake.getContents())
+		assert.Equal(t, 2, consumer.snapshotCount)
+	})
 }
 
 func TestScenarioRestoreRewinds(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 2)
-	client, strict, tolerant := fake.newClient(t, Config{}), newTestConsumer(), newTestConsumer()
-	putKeys(t, client, "old", 4, "")
-	roots, err := client.ListShards(t.Context())
-	require.NoError(t, err)
-	strictResult, stopStrict := strict.start(t, client, FollowOptions{})
-	tolerantResult, stopTolerant := tolerant.start(t, client, FollowOptions{AllowResnapshot: true})
-	strict.waitForContents(t, strictResult, fake.getContents())
-	tolerant.waitForContents(t, tolerantResult, fake.getContents())
-	stopStrict()
-	stopTolerant()
-	require.ErrorIs(t, receive(t, strictResult), context.Canceled)
-	require.ErrorIs(t, receive(t, tolerantResult), context.Canceled)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 2)
+		client, strict, tolerant := fake.newClient(t, Config{}), newTestConsumer(), newTestConsumer()
+		putKeys(t, client, "old", 4, "")
+		roots, err := client.ListShards(t.Context())
+		require.NoError(t, err)
+		strictResult, stopStrict := strict.start(t, client, FollowOptions{})
+		tolerantResult, stopTolerant := tolerant.start(t, client, FollowOptions{AllowResnapshot: true})
+		strict.waitForContents(t, strictResult, fake.getContents())
+		tolerant.waitForContents(t, tolerantResult, fake.getContents())
+		stopStrict()
+		stopTolerant()
+		require.ErrorIs(t, receive(t, strictResult), context.Canceled)
+		require.ErrorIs(t, receive(t, tolerantResult), context.Canceled)
 
-	fake.runLocked(fake.resetState)
-	client = fake.newClient(t, Config{})
-	watch := startWatch(t, client, WatchOptions{Cursors: []Cursor{roots[0].Cursor}})
-	strictResult, _ = strict.start(t, client, FollowOptions{})
-	tolerantResult, _ = tolerant.start(t, client, FollowOptions{AllowResnapshot: true})
-	require.ErrorIs(t, receive(t, watch.result), ErrResnapshotRequired)
-	require.ErrorIs(t, receive(t, strictResult), ErrResnapshotRequired)
-	putKeys(t, client, "new", 4, "")
-	tolerant.waitForContents(t, tolerantResult, fake.getContents())
+		fake.runLocked(fake.resetState)
+		client = fake.newClient(t, Config{})
+		watch := startWatch(t, client, WatchOptions{Cursors: []Cursor{roots[0].Cursor}})
+		strictResult, _ = strict.start(t, client, FollowOptions{})
+		tolerantResult, _ = tolerant.start(t, client, FollowOptions{AllowResnapshot: true})
+		require.ErrorIs(t, receive(t, watch.result), ErrResnapshotRequired)
+		require.ErrorIs(t, receive(t, strictResult), ErrResnapshotRequired)
+		putKeys(t, client, "new", 4, "")
+		tolerant.waitForContents(t, tolerantResult, fake.getContents())
+	})
 }
 
 func TestFollowSelectionAndFilter(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 4)
-	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-	shard := putValue(t, client, "{depot}a", "").Shard
-	result, stop := consumer.start(t, client, FollowOptions{Prefixes: [][]byte{[]byte("{depot}a")}})
-	consumer.waitForContents(t, result, fake.getContents())
-	unmatched := putValue(t, client, "{depot}b", "")
-	consumer.waitUntil(t, result, func() bool {
-		info, _ := ParseCursor(consumer.cursors[shard])
-		return info.Position == unmatched.Position
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 4)
+		client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+		shard := putValue(t, client, "{depot}a", "").Shard
+		result, stop := consumer.start(t, client, FollowOptions{Prefixes: [][]byte{[]byte("{depot}a")}})
+		consumer.waitForContents(t, result, fake.getContents())
+		unmatched := putValue(t, client, "{depot}b", "")
+		consumer.waitUntil(t, result, func() bool {
+			info, _ := ParseCursor(consumer.cursors[shard])
+			return info.Position == unmatched.Position
+		})
+		stop()
+		require.ErrorIs(t, <-result, context.Canceled)
+		assert.Len(t, consumer.cursors, 1)
+		assert.Len(t, consumer.contents, 1)
+
+		result, _ = consumer.start(t, client, FollowOptions{})
+		require.ErrorIs(t, receive(t, result), ErrInvalidArgument)
+		result, _ = consumer.start(t, client, FollowOptions{AllowResnapshot: true})
+		consumer.waitForContents(t, result, fake.getContents())
+
+		putKeys(t, client, "k", 30, "")
+		expected, partition := fake.getContents(), newTestConsumer()
+		maps.DeleteFunc(expected, func(key, _ string) bool { return keyspace.LocateKey([]byte(key), 4)%2 != 1 })
+		result, _ = partition.start(t, client, FollowOptions{Partition: Partition{Index: 1, Count: 2}})
+		partition.waitForContents(t, result, expected)
+		require.ErrorIs(t, client.Follow(t.Context(), FollowOptions{Partition: Partition{Index: 2, Count: 2}}, nil), ErrInvalidArgument)
 	})
-	stop()
-	require.ErrorIs(t, <-result, context.Canceled)
-	assert.Len(t, consumer.cursors, 1)
-	assert.Len(t, consumer.contents, 1)
-
-	result, _ = consumer.start(t, client, FollowOptions{})
-	require.ErrorIs(t, receive(t, result), ErrInvalidArgument)
-	result, _ = consumer.start(t, client, FollowOptions{AllowResnapshot: true})
-	consumer.waitForContents(t, result, fake.getContents())
-
-	putKeys(t, client, "k", 30, "")
-	expected, partition := fake.getContents(), newTestConsumer()
-	maps.DeleteFunc(expected, func(key, _ string) bool { return keyspace.LocateKey([]byte(key), 4)%2 != 1 })
-	result, _ = partition.start(t, client, FollowOptions{Partition: Partition{Index: 1, Count: 2}})
-	partition.waitForContents(t, result, expected)
-	require.ErrorIs(t, client.Follow(t.Context(), FollowOptions{Partition: Partition{Index: 2, Count: 2}}, nil), ErrInvalidArgument)
 }
 
 func TestUnavailableShardsDoNotStarveOthers(t *testing.T) {
-	t.Parallel()
-	const shardCount = 2 * followBufferBytes / wire.FirstPageBytes
-	fake := startFakeCluster(t, shardCount)
-	fake.runLocked(func() {
-		fake.pageFault = func(_ *fakeNode, request *rootdiffv1.PageRead) *Error {
-			if request.Shard == shardCount-1 {
-				return nil
-			}
-			return apierror.New(apierror.Unavailable, "injected")
-		}
-	})
-	consumer := newTestConsumer()
-	result, _ := consumer.start(t, fake.newClient(t, Config{ConsumerName: "billing"}), FollowOptions{})
-	consumer.waitUntil(t, result, func() (isReported bool) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const shardCount = 2 * followBufferBytes / wire.FirstPageBytes
+		fake := startFakeCluster(t, shardCount)
 		fake.runLocked(func() {
-			if len(fake.reports) > 0 {
-				report := fake.reports[len(fake.reports)-1]
-				isReported = report.Name == "billing" && report.ShardCount == shardCount && report.BehindShardCount == shardCount-1 && report.LagMs > 0
+			fake.pageFault = func(_ *fakeNode, request *rootdiffv1.PageRead) *Error {
+				if request.Shard == shardCount-1 {
+					return nil
+				}
+				return apierror.New(apierror.Unavailable, "injected")
 			}
 		})
-		return isReported && consumer.caughtUp[shardCount-1]
+		consumer := newTestConsumer()
+		result, _ := consumer.start(t, fake.newClient(t, Config{ConsumerName: "billing"}), FollowOptions{})
+		consumer.waitUntil(t, result, func() (isReported bool) {
+			fake.runLocked(func() {
+				if len(fake.reports) > 0 {
+					report := fake.reports[len(fake.reports)-1]
+					isReported = report.Name == "billing" && report.ShardCount == shardCount && report.BehindShardCount == shardCount-1 && report.LagMs > 0
+				}
+			})
+			return isReported && consumer.caughtUp[shardCount-1]
+		})
 	})
 }
 
 func TestScenarioCallbackWriteBack(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 2)
-	client := fake.newClient(t, Config{})
-	putValue(t, client, "key", "")
-	err := client.FollowChanges(t.Context(), FollowOptions{}, func(ctx context.Context, _ uint32, change *Change) error {
-		_, err := client.Put(ctx, change.Key, []byte(string(change.Value)+"x"))
-		return err
-	}, nil)
-	require.ErrorIs(t, err, ErrWriteLoop)
-	assert.Equal(t, strings.Repeat("x", wire.MaxDepth), fake.getContents()["key"])
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 2)
+		client := fake.newClient(t, Config{})
+		putValue(t, client, "key", "")
+		err := client.FollowChanges(t.Context(), FollowOptions{}, func(ctx context.Context, _ uint32, change *Change) error {
+			_, err := client.Put(ctx, change.Key, []byte(string(change.Value)+"x"))
+			return err
+		}, nil)
+		require.ErrorIs(t, err, ErrWriteLoop)
+		assert.Equal(t, strings.Repeat("x", wire.MaxDepth), fake.getContents()["key"])
+	})
 }
 
 func TestFollowReportsAShardWhoseDiffsFailWhileDoorbellsArrive(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-	var staleCount atomic.Int32
-	result, _ := consumer.start(t, client, FollowOptions{OnHeartbeat: func(staleShards []uint32) { staleCount.Store(int32(len(staleShards))) }})
-	consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] })
-	fake.runLocked(func() {
-		fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error { return apierror.New(apierror.Unavailable, "injected") }
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+		var staleCount atomic.Int32
+		result, _ := consumer.start(t, client, FollowOptions{OnHeartbeat: func(staleShards []uint32) { staleCount.Store(int32(len(staleShards))) }})
+		consumer.waitUntil(t, result, func() bool { return consumer.caughtUp[0] })
+		fake.runLocked(func() {
+			fake.pageFault = func(*fakeNode, *rootdiffv1.PageRead) *Error { return apierror.New(apierror.Unavailable, "injected") }
+		})
+		putKeys(t, client, "k", 1, "unread")
+		consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 1 })
+		fake.runLocked(func() { fake.pageFault = nil })
+		consumer.waitForContents(t, result, fake.getContents())
+		consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 0 })
 	})
-	putKeys(t, client, "k", 1, "unread")
-	consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 1 })
-	fake.runLocked(func() { fake.pageFault = nil })
-	consumer.waitForContents(t, result, fake.getContents())
-	consumer.waitUntil(t, result, func() bool { return staleCount.Load() == 0 })
 }
 
 func TestFollowContinuesPastAnEarlierTarget(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client, consumer := fake.newClient(t, Config{}), newTestConsumer()
-	consumer.applyBatches(t, client, FollowOptions{}, 1)
-	putKeys(t, client, "k", 1, "earlier")
-	fake.runLocked(func() { fake.earlierTarget = fake.shards[0].getCurrent().root.ToProto() })
-	putKeys(t, client, "k", 1, "current")
-	var deliveries []string
-	require.NoError(t, client.Follow(t.Context(), FollowOptions{LoadCursors: consumer.loadCursors}, func(_ context.Context, batch *Batch) error {
-		deliveries = append(deliveries, string(batch.Changes[0].Value))
-		if batch.CaughtUp {
-			return StopFollow(nil)
-		}
-		return nil
-	}))
-	require.Equal(t, []string{"earlier", "current"}, deliveries)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client, consumer := fake.newClient(t, Config{}), newTestConsumer()
+		consumer.applyBatches(t, client, FollowOptions{}, 1)
+		putKeys(t, client, "k", 1, "earlier")
+		fake.runLocked(func() { fake.earlierTarget = fake.shards[0].getCurrent().root.ToProto() })
+		putKeys(t, client, "k", 1, "current")
+		var deliveries []string
+		require.NoError(t, client.Follow(t.Context(), FollowOptions{LoadCursors: consumer.loadCursors}, func(_ context.Context, batch *Batch) error {
+			deliveries = append(deliveries, string(batch.Changes[0].Value))
+			if batch.CaughtUp {
+				return StopFollow(nil)
+			}
+			return nil
+		}))
+		require.Equal(t, []string{"earlier", "current"}, deliveries)
+	})
 }
 
 func TestFollowDoesNotRetryAWriteLoop(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	options := FollowOptions{LoadCursors: newTestConsumer().loadCursors}
-	client := fake.newClient(t, Config{})
-	result, _ := runInBackground(t, func(ctx context.Context) error {
-		return client.Follow(ctx, options, func(ctx context.Context, _ *Batch) error {
-			_, err := client.Put(ctx, testKey, nil, WithDepth(wire.MaxDepth+1))
-			return err
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		options := FollowOptions{LoadCursors: newTestConsumer().loadCursors}
+		client := fake.newClient(t, Config{})
+		result, _ := runInBackground(t, func(ctx context.Context) error {
+			return client.Follow(ctx, options, func(ctx context.Context, _ *Batch) error {
+				_, err := client.Put(ctx, testKey, nil, WithDepth(wire.MaxDepth+1))
+				return err
+			})
 		})
+		require.ErrorIs(t, receive(t, result), ErrWriteLoop)
 	})
-	require.ErrorIs(t, receive(t, result), ErrWriteLoop)
 }

@@ -15,42 +15,44 @@ import (
 )
 
 func TestShardStaysStaleOnARelayThatDoesNotListItYet(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	fake.runLocked(func() {
-		fake.unlistedFrameCount = 3
-		for _, node := range fake.nodes {
-			node.isStale = true
-		}
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		fake.runLocked(func() {
+			fake.unlistedFrameCount = 3
+			for _, node := range fake.nodes {
+				node.isStale = true
+			}
+		})
+		client := fake.newClient(t, Config{})
+		var heartbeatCount, freshCount atomic.Int32
+		options := WatchOptions{OnHeartbeat: func(staleShards []uint32) {
+			if heartbeatCount.Add(1); len(staleShards) == 0 {
+				freshCount.Add(1)
+			}
+		}}
+		runInBackground(t, func(ctx context.Context) error {
+			return client.Watch(ctx, options, func(context.Context, []Doorbell) error { return nil })
+		})
+		waitUntil(t, "the client has read three streams and sent a heartbeat", func() (isDone bool) {
+			fake.runLocked(func() { isDone = fake.listingStreamCount >= 3 })
+			return isDone && heartbeatCount.Load() > 0
+		})
+		assert.Zero(t, freshCount.Load())
 	})
-	client := fake.newClient(t, Config{})
-	var heartbeatCount, freshCount atomic.Int32
-	options := WatchOptions{OnHeartbeat: func(staleShards []uint32) {
-		if heartbeatCount.Add(1); len(staleShards) == 0 {
-			freshCount.Add(1)
-		}
-	}}
-	runInBackground(t, func(ctx context.Context) error {
-		return client.Watch(ctx, options, func(context.Context, []Doorbell) error { return nil })
-	})
-	waitUntil(t, "the client has read three streams and sent a heartbeat", func() (isDone bool) {
-		fake.runLocked(func() { isDone = fake.listingStreamCount >= 3 })
-		return isDone && heartbeatCount.Load() > 0
-	})
-	assert.Zero(t, freshCount.Load())
 }
 
 func TestStartOnAHealthyClusterListsNoStaleShard(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 8)
-	// As a relay that is starting, the node confirms one more shard in each frame.
-	fake.runLocked(func() { fake.confirmsGradually = true })
-	start := time.Now()
-	watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
-	watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
-	watch.mutex.Lock()
-	defer watch.mutex.Unlock()
-	assert.False(t, watch.hadStaleShards && time.Since(start) < (startTicks-1)*monitorInterval)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 8)
+		// As a relay that is starting, the node confirms one more shard in each frame.
+		fake.runLocked(func() { fake.confirmsGradually = true })
+		start := time.Now()
+		watch := startWatch(t, fake.newClient(t, Config{}), WatchOptions{})
+		watch.waitUntil(t, "the relay is connected", func() bool { return watch.staleCount == 0 })
+		watch.mutex.Lock()
+		defer watch.mutex.Unlock()
+		assert.False(t, watch.hadStaleShards && time.Since(start) < (startTicks-1)*monitorInterval)
+	})
 }
 
 func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {

@@ -54,14 +54,15 @@ func TestCutOffWatcherOfLargeClusterDialsAtABoundedRate(t *testing.T) {
 }
 
 func TestFramesUpdateTheRelaysOfTheRoutingTable(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client, expected := fake.newClient(t, Config{}), []uint32{1, 2}
-	fake.runLocked(func() { fake.frameRelayIDs = expected })
-	watch := startWatch(t, client, WatchOptions{})
-	watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "first"))
-	watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "second"))
-	require.Equal(t, expected, client.cluster.Load().routing.Load().relayIDs)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client, expected := fake.newClient(t, Config{}), []uint32{1, 2}
+		fake.runLocked(func() { fake.frameRelayIDs = expected })
+		watch := startWatch(t, client, WatchOptions{})
+		watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "first"))
+		watch.waitForWrite(t, putValue(t, fake.newClient(t, Config{}), "key", "second"))
+		require.Equal(t, expected, client.cluster.Load().routing.Load().relayIDs)
+	})
 }
 
 func TestPagesAndPushesShareAReplicaIfNodesOutnumberShards(t *testing.T) {

@@ -21,22 +21,24 @@ type lateContext struct {
 func (c *lateContext) Deadline() (time.Time, bool) { return c.deadline, true }
 
 func TestOperationKeepsItsRefusalWhenTheDeadlineEndsAnAttempt(t *testing.T) {
-	current, err := startFakeCluster(t, 1).newClient(t, Config{}).getCluster(t.Context())
-	require.NoError(t, err)
-	parent, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	ctx, attemptCount := &lateContext{parent, time.Now().Add(time.Hour)}, 0
-	method := func(rootdiffv1.OperationsClient, context.Context, *rootdiffv1.OperationRequest, ...grpc.CallOption) (*rootdiffv1.OperationResponse, error) {
-		switch attemptCount++; attemptCount {
-		case 1:
-			return nil, apierror.New(apierror.Overloaded, "the token exceeds its limit")
-		case 2:
-			ctx.deadline = time.Now()
-		default:
-			cancel()
+	runInVirtualTime(t, func(t *testing.T) {
+		current, err := startFakeCluster(t, 1).newClient(t, Config{}).getCluster(t.Context())
+		require.NoError(t, err)
+		parent, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		ctx, attemptCount := &lateContext{parent, time.Now().Add(time.Hour)}, 0
+		method := func(rootdiffv1.OperationsClient, context.Context, *rootdiffv1.OperationRequest, ...grpc.CallOption) (*rootdiffv1.OperationResponse, error) {
+			switch attemptCount++; attemptCount {
+			case 1:
+				return nil, apierror.New(apierror.Overloaded, "the token exceeds its limit")
+			case 2:
+				ctx.deadline = time.Now()
+			default:
+				cancel()
+			}
+			return nil, context.DeadlineExceeded
 		}
-		return nil, context.DeadlineExceeded
-	}
-	_, err = current.callOperations(ctx, method, &rootdiffv1.OperationRequest{}, true)
-	require.ErrorIs(t, err, ErrOverloaded)
+		_, err = current.callOperations(ctx, method, &rootdiffv1.OperationRequest{}, true)
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
 }

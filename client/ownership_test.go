@@ -22,56 +22,59 @@ func overwriteCapacity(data []byte) {
 }
 
 func TestAppendToValueOfGetLeavesOtherKeysIntact(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	const keyCount, eventCount = 128, 4
-	putKeys(t, client, "k", keyCount, "")
-	expected := map[string]string{}
-	var group errgroup.Group
-	for index := range keyCount {
-		key, event := fmt.Sprintf("k%02d", index), strings.Repeat(fmt.Sprintf("<%d>", index), 20)
-		expected[key] = strings.Repeat(event, eventCount)
-		group.Go(func() error {
-			for range eventCount {
-				record, err := client.Get(t.Context(), []byte(key))
-				if err != nil {
-					return err
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client := fake.newClient(t, Config{})
+		const keyCount, eventCount = 128, 4
+		putKeys(t, client, "k", keyCount, "")
+		expected := map[string]string{}
+		var group errgroup.Group
+		for index := range keyCount {
+			key, event := fmt.Sprintf("k%02d", index), strings.Repeat(fmt.Sprintf("<%d>", index), 20)
+			expected[key] = strings.Repeat(event, eventCount)
+			group.Go(func() error {
+				for range eventCount {
+					record, err := client.Get(t.Context(), []byte(key))
+					if err != nil {
+						return err
+					}
+					if _, err := client.Put(t.Context(), record.Key, append(record.Value, event...)); err != nil {
+						return err
+					}
 				}
-				if _, err := client.Put(t.Context(), record.Key, append(record.Value, event...)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	require.NoError(t, group.Wait())
-	assert.Equal(t, expected, fake.getContents())
+				return nil
+			})
+		}
+		require.NoError(t, group.Wait())
+		assert.Equal(t, expected, fake.getContents())
+	})
 }
 
 func TestGetReturnsCopyOfKey(t *testing.T) {
-	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{})
-	putValue(t, client, "a", "1")
-	keys := []byte("ab")
-	record, err := client.Get(t.Context(), keys[:1])
-	require.NoError(t, err)
-	overwriteCapacity(record.Key)
-	assert.Equal(t, "ab", string(keys))
+	runInVirtualTime(t, func(t *testing.T) {
+		client := startFakeCluster(t, 1).newClient(t, Config{})
+		putValue(t, client, "a", "1")
+		keys := []byte("ab")
+		record, err := client.Get(t.Context(), keys[:1])
+		require.NoError(t, err)
+		overwriteCapacity(record.Key)
+		assert.Equal(t, "ab", string(keys))
+	})
 }
 
 func TestModifiedTopologyDoesNotAffectRouting(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	topology, err := client.GetTopology(t.Context())
-	require.NoError(t, err)
-	overwriteCapacity(topology.ClusterId)
-	clear(topology.RelayNodeIds)
-	routing := client.cluster.Load().routing.Load()
-	assert.Equal(t, []uint32{1}, routing.relayIDs)
-	assert.Equal(t, fake.nodes[0].address, routing.addresses[0])
-	assert.Equal(t, fake.nodes[0].address, topology.Nodes[0].GrpcAddress)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client := fake.newClient(t, Config{})
+		topology, err := client.GetTopology(t.Context())
+		require.NoError(t, err)
+		overwriteCapacity(topology.ClusterId)
+		clear(topology.RelayNodeIds)
+		routing := client.cluster.Load().routing.Load()
+		assert.Equal(t, []uint32{1}, routing.relayIDs)
+		assert.Equal(t, fake.nodes[0].address, routing.addresses[0])
+		assert.Equal(t, fake.nodes[0].address, topology.Nodes[0].GrpcAddress)
+	})
 }
 
 // consumeChanges returns changes as text, and overwrites each field as soon as it has been read.
@@ -142,40 +145,42 @@ func TestCallerOwnsPagesBatchesAndScannedRecords(t *testing.T) {
 }
 
 func TestCallerOwnsDoorbells(t *testing.T) {
-	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{})
-	var retained, copied [][]Doorbell
-	err := client.Watch(t.Context(), WatchOptions{}, func(_ context.Context, doorbells []Doorbell) error {
-		retained, copied = append(retained, doorbells), append(copied, slices.Clone(doorbells))
-		if len(retained) == 8 {
-			return errInjected
-		}
-		putValue(t, client, "k", fmt.Sprint(len(retained)))
-		return nil
+	runInVirtualTime(t, func(t *testing.T) {
+		client := startFakeCluster(t, 1).newClient(t, Config{})
+		var retained, copied [][]Doorbell
+		err := client.Watch(t.Context(), WatchOptions{}, func(_ context.Context, doorbells []Doorbell) error {
+			retained, copied = append(retained, doorbells), append(copied, slices.Clone(doorbells))
+			if len(retained) == 8 {
+				return errInjected
+			}
+			putValue(t, client, "k", fmt.Sprint(len(retained)))
+			return nil
+		})
+		require.ErrorIs(t, err, errInjected)
+		assert.Equal(t, copied, retained)
 	})
-	require.ErrorIs(t, err, errInjected)
-	assert.Equal(t, copied, retained)
 }
 
 func TestAsynchronousWritesCopyTheirArguments(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	client := fake.newClient(t, Config{})
-	putValue(t, client, "deleted", "")
-	arguments := bytes.Fields([]byte("put 1 batched 2 deleted"))
-	operations := []Operation{{Kind: OperationPut, Key: arguments[2], Value: arguments[3]}}
-	// The nodes answer nothing while the lock is held.
-	fake.runLocked(func() {
-		require.NoError(t, client.PutAsync(t.Context(), arguments[0], arguments[1], nil))
-		require.NoError(t, client.BatchAsync(t.Context(), operations, nil))
-		require.NoError(t, client.DeleteAsync(t.Context(), arguments[4], nil))
-		for _, argument := range arguments {
-			overwriteCapacity(argument)
-		}
-		clear(operations)
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		client := fake.newClient(t, Config{})
+		putValue(t, client, "deleted", "")
+		arguments := bytes.Fields([]byte("put 1 batched 2 deleted"))
+		operations := []Operation{{Kind: OperationPut, Key: arguments[2], Value: arguments[3]}}
+		// The nodes answer nothing while the lock is held.
+		fake.runLocked(func() {
+			require.NoError(t, client.PutAsync(t.Context(), arguments[0], arguments[1], nil))
+			require.NoError(t, client.BatchAsync(t.Context(), operations, nil))
+			require.NoError(t, client.DeleteAsync(t.Context(), arguments[4], nil))
+			for _, argument := range arguments {
+				overwriteCapacity(argument)
+			}
+			clear(operations)
+		})
+		require.NoError(t, client.Flush(t.Context()))
+		assert.Equal(t, map[string]string{"put": "1", "batched": "2"}, fake.getContents())
 	})
-	require.NoError(t, client.Flush(t.Context()))
-	assert.Equal(t, map[string]string{"put": "1", "batched": "2"}, fake.getContents())
 }
 
 func TestFieldsOfParsedCursorAreIndependent(t *testing.T) {

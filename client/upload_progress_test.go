@@ -27,26 +27,27 @@ func TestSlowUploadAdvancesUntilItsLastBytes(t *testing.T) {
 }
 
 func TestSilentRequestLeavesTheConnectionOfAnAdvancingUpload(t *testing.T) {
-	t.Parallel()
-	client := startFakeCluster(t, 1).newClient(t, Config{})
-	cluster, err := client.getCluster(t.Context())
-	require.NoError(t, err)
-	leader := cluster.getNode(1)
-	connection, err := client.pool.Get(leader.address)
-	require.NoError(t, err)
-	connection.Connect()
-	waitUntil(t, "the connection is ready and silent", func() bool {
-		return connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(client.pool.GetSocket(leader.address), exchangeSilenceTicks*monitorInterval)
-	})
+	runInVirtualTime(t, func(t *testing.T) {
+		client := startFakeCluster(t, 1).newClient(t, Config{})
+		cluster, err := client.getCluster(t.Context())
+		require.NoError(t, err)
+		leader := cluster.getNode(1)
+		connection, err := client.pool.Get(leader.address)
+		require.NoError(t, err)
+		connection.Connect()
+		waitUntil(t, "the connection is ready and silent", func() bool {
+			return connection.GetState() == connectivity.Ready && !rpc.HasReceivedWithin(client.pool.GetSocket(leader.address), exchangeSilenceTicks*monitorInterval)
+		})
 
-	advancedAt := getMonotonicTime() + time.Hour
-	leader.uploadAdvancedAt.Store(int64(advancedAt))
-	require.True(t, cluster.isUploadingTo(leader.address, advancedAt+(exchangeSilenceTicks-1)*monitorInterval-1))
-	require.False(t, cluster.isUploadingTo(leader.address, advancedAt+exchangeSilenceTicks*monitorInterval))
-	client.resetSilentConnection(leader.address, connection)
-	current, err := client.pool.Get(leader.address)
-	require.NoError(t, err)
-	require.Same(t, connection, current)
+		advancedAt := getMonotonicTime() + time.Hour
+		leader.uploadAdvancedAt.Store(int64(advancedAt))
+		require.True(t, cluster.isUploadingTo(leader.address, advancedAt+(exchangeSilenceTicks-1)*monitorInterval-1))
+		require.False(t, cluster.isUploadingTo(leader.address, advancedAt+exchangeSilenceTicks*monitorInterval))
+		client.resetSilentConnection(leader.address, connection)
+		current, err := client.pool.Get(leader.address)
+		require.NoError(t, err)
+		require.Same(t, connection, current)
+	})
 }
 
 func TestPauseOfTheProcessDoesNotEndAnUpload(t *testing.T) {

@@ -56,17 +56,18 @@ func TestPagesLeaveTheZoneWhileItsReplicaIsBehind(t *testing.T) {
 }
 
 func TestPushesComeFromTheReplicaInTheZoneUnlessItHasFailed(t *testing.T) {
-	t.Parallel()
-	fake := startFakeCluster(t, 1)
-	for nodeID := uint32(1); nodeID <= fakeNodeCount; nodeID++ {
-		cluster, err := fake.newClient(t, Config{Zone: getFakeZone(nodeID)}).getCluster(t.Context())
-		require.NoError(t, err)
-		route, _ := cluster.pushes.selectRoute(0, SlotID{})
-		assert.Equal(t, pushRoute{nodeID: nodeID}, route)
-		cluster.avoidPageReplica(0, nodeID)
-		route, _ = cluster.pushes.selectRoute(0, SlotID{})
-		assert.Equal(t, pushRoute{nodeID: nodeID%fakeNodeCount + 1, isFallback: true}, route)
-	}
+	runInVirtualTime(t, func(t *testing.T) {
+		fake := startFakeCluster(t, 1)
+		for nodeID := uint32(1); nodeID <= fakeNodeCount; nodeID++ {
+			cluster, err := fake.newClient(t, Config{Zone: getFakeZone(nodeID)}).getCluster(t.Context())
+			require.NoError(t, err)
+			route, _ := cluster.pushes.selectRoute(0, SlotID{})
+			assert.Equal(t, pushRoute{nodeID: nodeID}, route)
+			cluster.avoidPageReplica(0, nodeID)
+			route, _ = cluster.pushes.selectRoute(0, SlotID{})
+			assert.Equal(t, pushRoute{nodeID: nodeID%fakeNodeCount + 1, isFallback: true}, route)
+		}
+	})
 }
 
 func TestRelaysOfTheZoneRankFirst(t *testing.T) {
