@@ -344,6 +344,10 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	switch {
 	case err != nil:
 		m.hasFailedBatch = m.hasFailedBatch || m.options.DeferConfirmation
+		// A proxy passes on all of a batch or nothing, and a fenced sink ignores a late part.
+		if lease != nil && needsConfirmation && !m.isProxy && !m.options.FencedSink {
+			lease.RecordFailedBatch(receipt)
+		}
 	case lease != nil:
 		lease.RecordBatch(receipt, needsConfirmation)
 		lease.IsCaughtUp = lease.IsCaughtUp || isCaughtUp

@@ -406,9 +406,11 @@ type HeldLease struct {
 	// The member starts no further batch in this lease.
 	IsEnded bool `protobuf:"varint,4,opt,name=is_ended,json=isEnded,proto3" json:"is_ended,omitempty"`
 	// The member has passed on a batch with caught_up in this lease.
-	IsCaughtUp    bool `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCaughtUp bool `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
+	// The handler of the batch at delivered_position has failed, so the consumer may have only a part of it, and never confirm it.
+	HasFailedBatch bool `protobuf:"varint,6,opt,name=has_failed_batch,json=hasFailedBatch,proto3" json:"has_failed_batch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeldLease) Reset() {
@@ -472,6 +474,13 @@ func (x *HeldLease) GetIsEnded() bool {
 func (x *HeldLease) GetIsCaughtUp() bool {
 	if x != nil {
 		return x.IsCaughtUp
+	}
+	return false
+}
+
+func (x *HeldLease) GetHasFailedBatch() bool {
+	if x != nil {
+		return x.HasFailedBatch
 	}
 	return false
 }
@@ -817,14 +826,15 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmation\x12\x1f\n" +
 	"\vidle_shards\x18( \x03(\rR\n" +
 	"idleShards\x12)\n" +
-	"\x10idle_generations\x18) \x03(\x04R\x0fidleGenerationsJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\x9d\x01\n" +
+	"\x10idle_generations\x18) \x03(\x04R\x0fidleGenerationsJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x01\n" +
 	"\tHeldLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +
 	"\x12delivered_position\x18\x03 \x01(\x04R\x11deliveredPosition\x12\x19\n" +
 	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
-	"isCaughtUp\"\x84\x02\n" +
+	"isCaughtUp\x12(\n" +
+	"\x10has_failed_batch\x18\x06 \x01(\bR\x0ehasFailedBatch\"\x84\x02\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +

@@ -28,7 +28,8 @@ import (
 //
 // A consumer with deferred confirmation may outlive its process, as when it reopens a stream, and still apply that one's batches. In
 // modeExclusive its next process therefore inherits the shards, and keeps each until it has repeated a change or found none to repeat.
-// The consumer applies a shard's batches in order, so a confirmation in the new lease covers those of the earlier ones.
+// The consumer applies a shard's batches in order, so a confirmation in the new lease covers those of the earlier ones. A process also
+// inherits from itself if it ends a lease after a failed batch, which nobody would confirm.
 const (
 	leaseFree   = peerpb.LeaseState_LEASE_STATE_FREE
 	leaseActive = peerpb.LeaseState_LEASE_STATE_ACTIVE
@@ -210,11 +211,16 @@ func (g *group) recordEndedLeases(heartbeat *rootdiffv1.GroupHeartbeat, held hel
 		isMissed := lease == nil && (heartbeat.AnswerCount > state.AnswerCount || heartbeat.IsLast)
 		switch {
 		case !isMissed && !lease.GetIsEnded():
-		case g.mode == modeExclusive && finalBatchNumber > state.ConfirmedBatchNumber:
+		case g.mode != modeExclusive || finalBatchNumber <= state.ConfirmedBatchNumber:
+			g.setLeaseState(state, leaseFree, now)
+		case lease.GetHasFailedBatch() && !heartbeat.IsLast:
+			hasOtherRun := state.HasOtherRun
+			g.setLeaseState(state, leaseFree, now)
+			g.startLease(state, heartbeat, now)
+			state.IsInherited, state.HasOtherRun = true, hasOtherRun
+		default:
 			state.FinalBatchNumber = finalBatchNumber
 			g.setLeaseState(state, leaseEnded, now)
-		default:
-			g.setLeaseState(state, leaseFree, now)
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (g *group) recordHolder(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 	}
 	for shard, leaseID := range latestIDs {
 		state := g.stateByShard[shard]
-		if !state.isActiveFor(heartbeat) || state.LeaseId != leaseID {
+		if !state.isActiveFor(heartbeat) || state.LeaseId != leaseID || heartbeat.DefersConfirmation {
 			if state.LeaseState != leaseFree {
 				g.setLeaseState(state, leaseFree, now)
 			}

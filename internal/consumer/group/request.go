@@ -77,7 +77,7 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 	valid.IdleShards, valid.IdleGenerations = slices.Clone(heartbeat.IdleShards), slices.Clone(heartbeat.IdleGenerations)
 	for _, lease := range heartbeat.Leases {
 		valid.Leases = append(valid.Leases, &rootdiffv1.HeldLease{Shard: lease.Shard, Id: lease.Id, DeliveredPosition: lease.DeliveredPosition,
-			IsEnded: lease.IsEnded, IsCaughtUp: lease.IsCaughtUp})
+			IsEnded: lease.IsEnded, IsCaughtUp: lease.IsCaughtUp, HasFailedBatch: lease.HasFailedBatch})
 	}
 	for _, cursor := range heartbeat.Cursors {
 		validate := validateCursor

@@ -9,13 +9,15 @@ import (
 
 // Lease is a member's right to deliver one shard whose cursor the cluster stores.
 type Lease struct {
-	// Position is where reading continues, and stored the latest position that the coordinator is known to have.
+	// Position is where reading continues, and stored the latest position that a coordinator has had.
 	Position, stored Receipt
 	lastBatchNumber  uint64
+	// answeredBatchNumber is the stored position in the last answer. It decreases after a failover or a recovery has lost a cursor.
+	answeredBatchNumber uint64
 	// deliveredBatchNumber is HeldLease.delivered_position.
 	deliveredBatchNumber uint64
-	// IsCaughtUp is HeldLease.is_caught_up.
-	IsCaughtUp bool
+	// IsCaughtUp is HeldLease.is_caught_up, and hasFailedBatch HeldLease.has_failed_batch.
+	IsCaughtUp, hasFailedBatch bool
 }
 
 // NewReceipt returns the receipt of the lease's next batch.
@@ -28,8 +30,13 @@ func (l *Lease) NewReceipt(cursor string) Receipt {
 func (l *Lease) RecordBatch(receipt Receipt, needsConfirmation bool) {
 	l.Position = receipt
 	if needsConfirmation {
-		l.deliveredBatchNumber = receipt.BatchNumber
+		l.deliveredBatchNumber, l.hasFailedBatch = receipt.BatchNumber, false
 	}
+}
+
+// RecordFailedBatch follows the error of a handler that may have passed on a part of a batch that changes the copy.
+func (l *Lease) RecordFailedBatch(receipt Receipt) {
+	l.deliveredBatchNumber, l.hasFailedBatch = receipt.BatchNumber, true
 }
 
 // RecordStored follows an answer which shows that the coordinator has stored receipt.
@@ -59,13 +66,20 @@ type LeaseTable struct {
 	ended []*Lease
 }
 
-// AddToHeartbeat lists the leases in heartbeat. Unless isDeferred, it also confirms the ended ones and, with NeedsLeases, all others.
+// AddToHeartbeat lists the leases in heartbeat. It adds the cursor of each ended one and, with NeedsLeases, each that the last answer lacked.
+// If isDeferred, it only repeats what the consumer has confirmed.
 func (t *LeaseTable) AddToHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, isDeferred bool) {
 	addLease := func(lease *Lease, isEnded bool) {
 		heartbeat.Leases = append(heartbeat.Leases, &rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID,
-			DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded, IsCaughtUp: lease.IsCaughtUp})
-		if !isDeferred && (isEnded || heartbeat.NeedsLeases) && lease.Position.BatchNumber > lease.stored.BatchNumber && lease.Position.Cursor != "" {
-			heartbeat.Cursors = append(heartbeat.Cursors, lease.Position.String())
+			DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded, IsCaughtUp: lease.IsCaughtUp, HasFailedBatch: lease.hasFailedBatch})
+		applied := lease.Position
+		if isDeferred {
+			applied = lease.stored
+		}
+		// An answer may name a cursor that is not replicated, and no heartbeat follows the end of a lease.
+		isDue := isEnded && applied.BatchNumber > 0 || heartbeat.NeedsLeases && applied.BatchNumber > lease.answeredBatchNumber
+		if isDue && applied.Cursor != "" {
+			heartbeat.Cursors = append(heartbeat.Cursors, applied.String())
 		}
 	}
 	for _, lease := range t.ended {
@@ -103,6 +117,7 @@ func (t *LeaseTable) AdoptLeases(heartbeat *rootdiffv1.GroupHeartbeat, answers [
 		}
 		if answer.Cursor != nil {
 			lease.RecordStored(stored)
+			lease.answeredBatchNumber = stored.BatchNumber
 		}
 		granted[answer.Shard], shards = lease, append(shards, answer.Shard)
 	}
