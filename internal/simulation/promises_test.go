@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,16 +17,15 @@ import (
 // checkRun describes runs of the workload, faults and validators of package check.
 type checkRun struct {
 	Options
-	cluster       Config
-	duration      time.Duration
-	faults        []string
-	loadDivisor   int
-	searchTimeout time.Duration
+	cluster         Config
+	duration        time.Duration
+	faults          []string
+	loadDivisor     int
+	searchStepLimit int
 }
 
 func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Report)) {
 	var recording *check.Recording
-	// The search for a linearization has a timeout, which needs real time.
 	r.AfterRun = func(t *testing.T) {
 		require.NotNil(t, recording, "the run left no history")
 		report, err := recording.Validate()
@@ -42,8 +40,7 @@ func (r checkRun) runCheck(t *testing.T, assertReport func(*testing.T, *check.Re
 		options := StartCluster(t, r.cluster).GetCheckOptions()
 		options.Duration, options.Faults, options.WriteRate = r.duration, r.faults, 100*options.ShardCount
 		options.LargeValueBytes, options.LoadDivisor = 4<<10, r.loadDivisor
-		// The searches of all shards share one thread, on a machine that may have no idle core.
-		options.SearchTimeout = cmp.Or(r.searchTimeout, 5*time.Minute)
+		options.SearchStepLimit = r.searchStepLimit
 		var err error
 		recording, err = check.Record(t.Context(), options)
 		require.NoError(t, err)
@@ -92,10 +89,10 @@ func TestSimulationFindsPlantedBugs(t *testing.T) {
 	for name, bug := range planted.Bugs {
 		t.Run(name, func(t *testing.T) {
 			// A gap among unsynced frames would show as a damaged log, and stop the shards before a client can see a loss. No
-			// verdict here needs the search for a linearization, which can take its whole timeout on a wrong history.
+			// verdict here needs the search for a linearization, which can take all its steps on a wrong history.
 			run := checkRun{
 				Options: Options{Failpoints: []string{name}, AttemptCount: 6}, cluster: Config{AllowsPanics: true, KeepsWriteOrder: true},
-				loadDivisor: 2, searchTimeout: 5 * time.Second,
+				loadDivisor: 2, searchStepLimit: 500_000,
 			}
 			run.duration, run.faults = bug.GetSchedule()
 			run.runCheck(t, func(t *testing.T, report *check.Report) { require.NoError(t, bug.VerifyDetection(report)) })

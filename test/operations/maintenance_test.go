@@ -34,7 +34,7 @@ const (
 	shardCount = 24
 	// checkedShardCount shards belong to the checker, which recomputes their roots. startWriters uses the others.
 	checkedShardCount = 12
-	// procedureWindow is the time for which the checker's load surrounds a procedure.
+	// procedureWindow is the least time for which the checker's load surrounds a procedure.
 	procedureWindow = 40 * time.Second
 	// pipelineDepth is the number of writes that a pipelining writer issues before it waits.
 	pipelineDepth = 16
@@ -94,11 +94,13 @@ func (c *cluster) runUnderLoad(procedure func()) {
 		Seed: 1, ShardCount: checkedShardCount, WriteRate: 2400, Directory: c.t.ArtifactDir(), Client: client.Config{Endpoints: c.Endpoints()},
 		FaultsFrom: check.MinDuration, FaultsUntil: check.MinDuration + procedureWindow, Duration: check.MinDuration + procedureWindow + 5*time.Second,
 	}
-	windowOpened := make(chan struct{})
+	windowOpened, procedureEnded := make(chan struct{}), make(chan struct{})
+	options.FaultsEnded = procedureEnded
 	options.OnFaultWindow = sync.OnceFunc(func() { close(windowOpened) })
 	var report *check.Report
 	var err error
 	var checker sync.WaitGroup
+	runStartTime := time.Now()
 	c.t.Cleanup(checker.Wait)
 	checker.Go(func() {
 		defer options.OnFaultWindow() // A run that cannot start opens no window.
@@ -111,13 +113,17 @@ func (c *cluster) runUnderLoad(procedure func()) {
 	procedure()
 	stopWriters()
 	elapsed := time.Since(startTime)
+	close(procedureEnded)
 	checker.Wait()
 
 	require.NoError(c.t, err)
 	var text strings.Builder
 	require.NoError(c.t, report.WriteText(&text))
 	c.t.Logf("the procedure took %s\n%s", elapsed.Round(100*time.Millisecond), &text)
-	require.Less(c.t, elapsed, procedureWindow-2*time.Second, "the procedure outlasted the load")
+	// After a stall of the host, leaderships wait for seconds before they move.
+	const procedureLimit = procedureWindow - 2*time.Second
+	start := startTime.Sub(runStartTime)
+	require.Less(c.t, report.HostStalls.MeasureDelay(start, start+elapsed, procedureLimit), procedureLimit, "the duration of the procedure")
 	assert.True(c.t, report.Passed)
 	assert.NotZero(c.t, report.WriteCounts[check.OutcomeChanged])
 }

@@ -348,8 +348,8 @@ type History struct {
 	IsExternal bool
 	// ClockJumpedAt is when a node's wall clock was first set wrong, and SecondClockJumpedAt when that of a second node was, or 0.
 	ClockJumpedAt, SecondClockJumpedAt time.Duration
-	// SearchTimeout is that of Options.
-	SearchTimeout time.Duration
+	// SearchStepLimit is that of Options.
+	SearchStepLimit int
 
 	// Initial and Final are indexed by shard. Final is empty if it could not be read.
 	Initial, Final  []Snapshot
@@ -373,6 +373,7 @@ type History struct {
 	Group        *Group
 	Hold         *Hold
 	Faults       []Fault
+	HostStalls   HostStalls
 	Pauses       []Pause
 	Stall        Stall
 

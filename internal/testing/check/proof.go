@@ -111,7 +111,7 @@ func validateProofs(m *model, verdict *Verdict) {
 	absentCount := 0
 	for _, read := range m.ProofReads {
 		if read.Error != "" {
-			if m.measureFaultFreeTime(read.Call, read.Return) == read.Return-read.Call {
+			if !isUnavailability(read.Error) && m.isFaultFree(read.Call, read.Return) {
 				verdict.addViolation("key %s at %s: the read failed without a fault: %s", read.Key, read.Call, read.Error)
 			}
 			continue

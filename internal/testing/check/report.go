@@ -50,6 +50,8 @@ type Report struct {
 	// WriteCounts is indexed by outcome, and FaultCounts by kind.
 	WriteCounts map[Outcome]int `json:"write_counts"`
 	FaultCounts map[string]int  `json:"fault_counts"`
+	// HostStalls has the times at which the checker did not run, since the start of the run.
+	HostStalls HostStalls `json:"-"`
 	// UncoveredFaults lists the kinds that the run did not inject.
 	UncoveredFaults []string `json:"uncovered_faults"`
 	// FailureDirectory holds the history and the node logs of a run that did not pass.
@@ -68,6 +70,7 @@ var validators = []struct {
 	{"no_op_keeps_position", validateNoOpWrites},
 	{"proofs_valid", validateProofs},
 	{"scans_exact", validateScans},
+	{"reads_available", validateAvailability},
 	{"times_exact", validateTimeReads},
 	{"expiry_exact", validateExpiries},
 	{"doorbell_order", validateDoorbellOrder},
@@ -93,7 +96,7 @@ var validators = []struct {
 func Validate(history *History) *Report {
 	report := &Report{
 		Passed: true, Seed: history.Seed, DurationSeconds: history.Duration.Seconds(), Verdicts: make([]Verdict, len(validators)),
-		WriteCounts: map[Outcome]int{}, FaultCounts: map[string]int{},
+		WriteCounts: map[Outcome]int{}, FaultCounts: map[string]int{}, HostStalls: history.HostStalls,
 	}
 	m := buildModel(history)
 	var workers sync.WaitGroup
@@ -117,6 +120,9 @@ func Validate(history *History) *Report {
 	}
 	for _, fault := range history.Faults {
 		report.FaultCounts[fault.Kind]++
+	}
+	if count := len(history.HostStalls); count > 0 {
+		report.FaultCounts["host_stall"] = count
 	}
 	report.UncoveredFaults = slices.DeleteFunc(ListFaults(), func(kind string) bool { return report.FaultCounts[kind] > 0 })
 	return report

@@ -52,9 +52,9 @@ type Options struct {
 	LargeValueBytes int
 	// LoadDivisor, if above 1, divides the rate of writes and reads from the first fault on, which makes a simulated fault cheaper.
 	LoadDivisor int
-	// SearchTimeout bounds the search for a linearization, in real time. 0 means 20 s.
-	SearchTimeout time.Duration
-	Progress      io.Writer
+	// SearchStepLimit bounds each search for a linearization. 0 means defaultSearchStepLimit.
+	SearchStepLimit int
+	Progress        io.Writer
 
 	// These fields describe a local cluster. Empty Faults means all that Binary supports.
 	Binary                  string
@@ -77,6 +77,8 @@ type Options struct {
 	// OnFaultWindow, if set, is called when the window opens, and must not block. A fault-free start that
 	// lasts beyond FaultsFrom then delays the window and the end of the run, instead of failing it.
 	OnFaultWindow func()
+	// FaultsEnded, if set, keeps the window open beyond FaultsUntil until it is closed, which delays the end of the run.
+	FaultsEnded <-chan struct{}
 	// IsShared permits writes by other clients.
 	IsShared bool
 }
@@ -132,6 +134,8 @@ type run struct {
 
 	mutex   sync.Mutex // Guards the fields below, and the records that history points to.
 	history *History
+	// lastRanAt is 0 unless detectHostStalls runs.
+	lastRanAt time.Duration
 	// The remaining fields are indexed by shard; watched by watcher first.
 	acknowledged []Position
 	watched      [][]Position
@@ -225,7 +229,7 @@ func newRun(options Options) *run {
 	r := &run{Options: options, startTime: time.Now()}
 	r.keyPrefix = fmt.Sprintf("check/%08x/", uint32(time.Now().UnixMicro()))
 	r.history = &History{Version: historyVersion, Seed: r.Seed, WatcherCount: watcherCount + len(watchProtocols), IsShared: r.IsShared, IsExternal: len(r.Client.Endpoints) > 0}
-	r.history.SearchTimeout = r.SearchTimeout
+	r.history.SearchStepLimit = r.SearchStepLimit
 	return r
 }
 
@@ -301,6 +305,9 @@ func (r *run) recordHistory(parent context.Context) error {
 		return err
 	}
 	r.logProgress("load starts on %d shards, retention %s", len(r.shards), r.history.Retention)
+	if r.Cluster == nil {
+		actors.Go(func() { r.detectHostStalls(ctx) })
+	}
 	for _, shard := range r.shards {
 		actors.Go(func() { r.runPipelinedWriter(ctx, shard) })
 		actors.Go(func() { r.runIdempotentWriter(ctx, shard) })
@@ -473,6 +480,14 @@ func (r *run) awaitExternalFaults(ctx context.Context) error {
 	if r.OnFaultWindow != nil {
 		r.OnFaultWindow()
 	}
+	if r.FaultsEnded != nil {
+		select {
+		case <-r.FaultsEnded:
+		case <-ctx.Done():
+		}
+		delay := max(0, r.getTime()+2*time.Second-r.FaultsUntil)
+		r.FaultsUntil, r.Duration = r.FaultsUntil+delay, r.Duration+delay
+	}
 	wait.Sleep(ctx, r.FaultsUntil-time.Second-r.getTime())
 	r.isPaused.Store(true)
 	wait.Sleep(ctx, r.FaultsUntil-r.getTime())
@@ -486,17 +501,15 @@ func (r *run) awaitExternalFaults(ctx context.Context) error {
 
 // awaitWatchers waits until each watcher has the positions, or for longer than the promise allows.
 func (r *run) awaitWatchers(ctx context.Context, positions []Position) {
-	_ = retryUntilSuccess(ctx, 2*convergenceLimit, func(context.Context) error { // The validator reports a timeout.
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
+	r.waitUntil(ctx, r.getTime(), 2*convergenceLimit, func() bool { // The validator reports a timeout.
 		for _, watched := range r.watched {
 			for shard, position := range positions {
 				if watched[shard].compare(position) < 0 {
-					return errors.New("a watcher is behind")
+					return false
 				}
 			}
 		}
-		return nil
+		return true
 	})
 }
 
@@ -540,6 +553,9 @@ func (r *run) saveFailure(report *Report, logs [][]byte) (err error) {
 	fmt.Fprintf(&text, "start: %s\n", r.startTime.Format(time.RFC3339Nano))
 	for _, fault := range r.history.Faults {
 		fmt.Fprintf(&text, "%.3f to %.3f, recovered at %.3f: %s %s\n", fault.Start.Seconds(), fault.End.Seconds(), fault.RecoveredAt.Seconds(), fault.Kind, fault.Detail)
+	}
+	for _, stall := range r.history.HostStalls {
+		fmt.Fprintf(&text, "%.3f to %.3f: host_stall\n", stall.Start.Seconds(), stall.End.Seconds())
 	}
 	err = errors.Join(report.WriteText(&text), os.WriteFile(filepath.Join(report.FailureDirectory, "report.txt"), []byte(text.String()), 0o640),
 		r.history.Save(filepath.Join(report.FailureDirectory, "history.json.gz")))

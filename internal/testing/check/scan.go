@@ -147,7 +147,7 @@ func validateScans(m *model, verdict *Verdict) {
 	httpCount := 0
 	for _, scan := range m.Scans {
 		if scan.Error != "" {
-			if m.measureFaultFreeTime(scan.Call, scan.Return) == scan.Return-scan.Call {
+			if !isUnavailability(scan.Error) && m.isFaultFree(scan.Call, scan.Return) {
 				verdict.addViolation("%s failed without a fault: %s", scan, scan.Error)
 			}
 			continue

@@ -26,7 +26,7 @@ func TestStaleReadIsFoundOnlyInIllegalHistories(t *testing.T) {
 		}
 		if _, found := findStaleRead(operations); found {
 			staleCount++
-			require.Equal(t, porcupine.Illegal, checkOperations(operations, linearizabilityTimeout), "round %d", round)
+			require.Equal(t, porcupine.Illegal, checkOperations(operations, defaultSearchStepLimit), "round %d", round)
 		}
 	}
 	require.Greater(t, staleCount, 300)

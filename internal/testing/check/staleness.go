@@ -36,6 +36,7 @@ func validateStaleness(m *model, verdict *Verdict) {
 			lag := time.Millisecond * time.Duration(sort.Search(int(claim.At.Milliseconds()), func(ageMs int) bool {
 				return position.compare(getAcknowledged(claim.At-time.Duration(ageMs)*time.Millisecond)) >= 0
 			}))
+			lag = m.HostStalls.MeasureDelay(claim.At-lag, claim.At, stalenessLimit)
 			if lag > stalenessLimit {
 				verdict.addViolation("%s at %s: a heartbeat omits shard %d, whose position %s is %s behind, limit %s", claim.Consumer, claim.At, s.shard, claim.Position, lag, stalenessLimit)
 			}

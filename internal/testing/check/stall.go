@@ -95,15 +95,8 @@ func (r *run) awaitLargeValues(ctx context.Context) {
 
 // awaitPipelinedWrites waits for the writes issued before issuedUntil, whose latency the first fault must not affect.
 func (r *run) awaitPipelinedWrites(ctx context.Context, issuedUntil time.Duration) {
-	_ = retryUntilSuccess(ctx, maxStalledLatency, func(context.Context) error { // The validator reports a timeout.
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for _, write := range r.history.Writes {
-			if write.IsPipelined && write.Call < issuedUntil && write.Return == 0 {
-				return errors.New("a write is in flight")
-			}
-		}
-		return nil
+	r.waitUntil(ctx, r.getTime(), maxStalledLatency, func() bool { // The validator reports a timeout.
+		return !slices.ContainsFunc(r.history.Writes, func(write *Write) bool { return write.IsPipelined && write.Call < issuedUntil && write.Return == 0 })
 	})
 }
 

@@ -2,7 +2,6 @@ package check
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"net/url"
@@ -211,12 +210,7 @@ func (r *run) recordArrivals(ctx context.Context, cause string, healedAt time.Du
 	for _, w := range newWatchers {
 		readers.Go(func() { w.readStreams(ctx) })
 	}
-	_ = retryUntilSuccess(ctx, healedAt+3*convergenceLimit-r.getTime(), func(context.Context) error { // The validator reports a timeout.
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		if slices.ContainsFunc(watchers, func(w *streamWatcher) bool { return slices.Contains(w.arrivals.Times, 0) }) {
-			return errors.New("a watcher is behind")
-		}
-		return nil
+	r.waitUntil(ctx, healedAt, 3*convergenceLimit, func() bool { // The validator reports a timeout.
+		return !slices.ContainsFunc(watchers, func(w *streamWatcher) bool { return slices.Contains(w.arrivals.Times, 0) })
 	})
 }

@@ -40,7 +40,7 @@ func validateDiffs(m *model, verdict *Verdict) {
 	for _, diff := range m.Diffs {
 		// A cursor names its shard, so another shard's cursor is refused as an invalid argument.
 		isRefused := diff.IsFromInvalid && strings.HasPrefix(diff.Error, "invalid_argument")
-		if diff.IsFailed && !isRefused && m.measureFaultFreeTime(diff.Call, diff.Return) == diff.Return-diff.Call {
+		if diff.IsFailed && !isRefused && !isUnavailability(diff.Error) && m.isFaultFree(diff.Call, diff.Return) {
 			verdict.addViolation("%s failed without a fault: %s", diff, diff.Error)
 		}
 		if diff.IsFromInvalid || len(diff.Targets) == 0 {
@@ -134,7 +134,7 @@ func validateRetention(m *model, verdict *Verdict) {
 
 // measureFaultFreeTime returns the part of an interval in which the shard clocks certainly ran.
 func (h *History) measureFaultFreeTime(start, end time.Duration) time.Duration {
-	total := end - start
+	total := end - start - h.HostStalls.measureOverlap(start, end)
 	for _, fault := range h.Faults {
 		total -= max(0, min(end, fault.RecoveredAt)-max(start, fault.Start))
 	}

@@ -85,7 +85,7 @@ func validateConvergence(m *model, verdict *Verdict) {
 				verdict.addViolation("after %s: watcher %d never received position %s of shard %d", pause.Cause, watcher, position, shard)
 				continue
 			}
-			delay := received[index].At - start
+			delay := m.HostStalls.MeasureDelay(start, received[index].At, convergenceLimit)
 			if delay > convergenceLimit {
 				verdict.addViolation("after %s: watcher %d received position %s of shard %d %s after %s, limit %s", pause.Cause, watcher, position, shard, delay, start, convergenceLimit)
 			}
@@ -128,7 +128,7 @@ func validateArrivals(m *model, verdict *Verdict) (summary string) {
 		}
 		for shard, at := range a.Times {
 			verdict.CheckedCount++
-			delay := at - a.HealedAt
+			delay := m.HostStalls.MeasureDelay(a.HealedAt, at, convergenceLimit)
 			if at == 0 {
 				verdict.addViolation("after %s at %s: %s never received position %s of shard %d", a.Cause, a.HealedAt, subscriber, a.Expected[shard], shard)
 			} else if delay > convergenceLimit {
@@ -148,6 +148,8 @@ func validateCommitLatency(m *model, verdict *Verdict) {
 	for _, write := range m.Writes {
 		switch {
 		case !write.IsPipelined || write.Call < m.Stall.BaselineStart || write.Call >= m.Stall.End:
+		case write.isAcknowledged() && m.HostStalls.measureOverlap(write.Call, write.Return) > 0 &&
+			m.HostStalls.MeasureDelay(write.Call, write.Return, maxStalledLatency) < maxStalledLatency:
 		case write.Call < m.Stall.Start:
 			before = append(before, write.Return-write.Call)
 		case write.Outcome == OutcomeRefused || write.Outcome == OutcomeUnknown:

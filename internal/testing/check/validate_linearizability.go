@@ -7,12 +7,12 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 )
 
-const linearizabilityTimeout = 20 * time.Second
+// defaultSearchStepLimit bounds a search by the steps of its model, so that the result does not depend on the machine's speed.
+const defaultSearchStepLimit = 5_000_000
 
 // narrowedReturnCounts has the returnCount of each search on narrowed intervals; see checkOperations.
 var narrowedReturnCounts = []int{64, 512}
@@ -146,7 +146,32 @@ func narrowIntervals(operations []porcupine.Operation, returnCount int) (narrowe
 	return narrowed, isNarrower
 }
 
-// checkOperations searches for a linearization for at most timeout in all.
+// limitSteps returns a registerModel that refuses every step after stepLimit, so that its search backtracks to the start and
+// ends. It serves one search. *isExceeded is valid after that.
+func limitSteps(stepLimit int) (model porcupine.Model, isExceeded *bool) {
+	model, isExceeded = registerModel, new(bool)
+	model.Step = func(state, input, output any) (bool, any) {
+		if stepLimit--; stepLimit < 0 {
+			*isExceeded = true
+			return false, state
+		}
+		return registerModel.Step(state, input, output)
+	}
+	return model, isExceeded
+}
+
+func searchLinearization(operations []porcupine.Operation, stepLimit int) porcupine.CheckResult {
+	model, isExceeded := limitSteps(stepLimit)
+	switch {
+	case porcupine.CheckOperations(model, operations):
+		return porcupine.Ok
+	case *isExceeded:
+		return porcupine.Unknown
+	}
+	return porcupine.Illegal
+}
+
+// checkOperations searches for a linearization for stepLimit steps, after shorter searches on narrowed intervals.
 //
 // On a shared cluster, nothing bounds a write that applied after the read of its receipt. A search that
 // passes the last point at which its condition holds fails only at the end of the history, after trying
@@ -156,21 +181,19 @@ func narrowIntervals(operations []porcupine.Operation, returnCount int) (narrowe
 // never below the call. That adds real-time constraints and removes none, so a linearization of the
 // narrowed history is one of operations. The converse does not hold, so any other result is discarded,
 // and only the search on operations itself can reject them.
-func checkOperations(operations []porcupine.Operation, timeout time.Duration) porcupine.CheckResult {
-	deadline := time.Now().Add(timeout)
+func checkOperations(operations []porcupine.Operation, stepLimit int) porcupine.CheckResult {
 	for _, returnCount := range narrowedReturnCounts {
 		narrowed, isNarrower := narrowIntervals(operations, returnCount)
-		if isNarrower && porcupine.CheckOperationsTimeout(registerModel, narrowed, timeout/8) == porcupine.Ok {
+		if isNarrower && searchLinearization(narrowed, stepLimit/8) == porcupine.Ok {
 			return porcupine.Ok
 		}
 	}
-	// To porcupine, a timeout of 0 means none.
-	return porcupine.CheckOperationsTimeout(registerModel, operations, max(time.Until(deadline), time.Nanosecond))
+	return searchLinearization(operations, stepLimit)
 }
 
-// describeIllegalHistory names the first operation to return that the longest linearization lacks.
-func describeIllegalHistory(operations []porcupine.Operation, timeout time.Duration) string {
-	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, timeout)
+// describeIllegalHistory names the first operation to return that the longest linearization lacks. It repeats a search that has ended.
+func describeIllegalHistory(operations []porcupine.Operation) string {
+	_, info := porcupine.CheckOperationsVerbose(registerModel, operations, 0)
 	var longest []int
 	for _, linearization := range info.PartialLinearizations()[0] {
 		if len(linearization) > len(longest) {
@@ -193,7 +216,7 @@ func describeIllegalHistory(operations []porcupine.Operation, timeout time.Durat
 func validateLinearizability(m *model, verdict *Verdict) {
 	var workers sync.WaitGroup
 	violations := make([]string, len(m.shards))
-	totalReadCount, timeout := 0, cmp.Or(m.SearchTimeout, linearizabilityTimeout)
+	totalReadCount, stepLimit := 0, cmp.Or(m.SearchStepLimit, defaultSearchStepLimit)
 	for shard, s := range m.shards {
 		operations, readCount := s.listRegisterOperations()
 		verdict.CheckedCount += len(operations)
@@ -204,12 +227,12 @@ func validateLinearizability(m *model, verdict *Verdict) {
 				return
 			}
 			for _, part := range partitionByKeys(operations) {
-				switch checkOperations(part, timeout) {
+				switch checkOperations(part, stepLimit) {
 				case porcupine.Illegal:
-					violations[shard] = "no linearization includes " + describeIllegalHistory(part, timeout)
+					violations[shard] = "no linearization includes " + describeIllegalHistory(part)
 					return
 				case porcupine.Unknown:
-					violations[shard] = fmt.Sprintf("no linearization was found in %s", timeout)
+					violations[shard] = fmt.Sprintf("no linearization was found in %d steps", stepLimit)
 					return
 				}
 			}

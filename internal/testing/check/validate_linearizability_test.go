@@ -50,14 +50,14 @@ func newLateWriteHistory(lateWriteCount int) *History {
 	return h
 }
 
-func checkHistory(history *History, timeout time.Duration) porcupine.CheckResult {
+func checkHistory(history *History, stepLimit int) porcupine.CheckResult {
 	operations, _ := buildModel(history).shards[0].listRegisterOperations()
-	return checkOperations(operations, timeout)
+	return checkOperations(operations, stepLimit)
 }
 
 // Without narrowed intervals, this search visits 2^40 sets of writes.
 func TestManyLateWritesAreLinearized(t *testing.T) {
-	require.Equal(t, porcupine.Ok, checkHistory(newLateWriteHistory(40), linearizabilityTimeout))
+	require.Equal(t, porcupine.Ok, checkHistory(newLateWriteHistory(40), defaultSearchStepLimit))
 }
 
 func TestWriteMayApplyAfterEveryNarrowedInterval(t *testing.T) {
@@ -71,7 +71,7 @@ func TestWriteMayApplyAfterEveryNarrowedInterval(t *testing.T) {
 	operations, _ := buildModel(history).shards[0].listRegisterOperations()
 	narrowed, _ := narrowIntervals(operations, slices.Max(narrowedReturnCounts))
 	require.False(t, porcupine.CheckOperations(registerModel, narrowed))
-	require.Equal(t, porcupine.Ok, checkOperations(operations, linearizabilityTimeout))
+	require.Equal(t, porcupine.Ok, checkOperations(operations, defaultSearchStepLimit))
 }
 
 func TestInvalidHistoriesWithLateWritesAreRejected(t *testing.T) {
@@ -91,12 +91,12 @@ func TestInvalidHistoriesWithLateWritesAreRejected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			short, long := newLateWriteHistory(3), newLateWriteHistory(40)
-			require.Equal(t, porcupine.Ok, checkHistory(short, linearizabilityTimeout))
+			require.Equal(t, porcupine.Ok, checkHistory(short, defaultSearchStepLimit))
 			corrupt(short)
 			corrupt(long)
-			require.Equal(t, porcupine.Illegal, checkHistory(short, linearizabilityTimeout))
-			// A refutation can still be exponential, and a timeout is a violation too.
-			require.NotEqual(t, porcupine.Ok, checkHistory(long, time.Second))
+			require.Equal(t, porcupine.Illegal, checkHistory(short, defaultSearchStepLimit))
+			// A refutation can still be exponential, and a search that reaches its limit is a violation too.
+			require.NotEqual(t, porcupine.Ok, checkHistory(long, 200_000))
 		})
 	}
 }
@@ -113,7 +113,7 @@ func TestNarrowingKeepsTheResultOfRandomHistories(t *testing.T) {
 			}
 		}
 		expected := porcupine.CheckOperations(registerModel, operations)
-		require.Equal(t, expected, checkOperations(operations, linearizabilityTimeout) == porcupine.Ok, "seed %d", seed)
+		require.Equal(t, expected, checkOperations(operations, defaultSearchStepLimit) == porcupine.Ok, "seed %d", seed)
 		resultCounts[expected]++
 	}
 	require.Len(t, resultCounts, 2)

@@ -292,6 +292,13 @@ var invalidHistories = map[string]map[string]func(*sample){
 		"value with keys only":   func(s *sample) { s.Scans[1].Records[0].Value = hashText("a2") },
 		"error without a fault":  func(s *sample) { s.Scans[0].Error = "internal" },
 	},
+	"reads_available": {
+		"late proof": func(s *sample) { s.ProofReads[0].Error = "unavailable: read did not complete" },
+		"late scan":  func(s *sample) { s.Scans[0].Error = "Get: context deadline exceeded" },
+		"shed diff": func(s *sample) {
+			s.Diffs[1].IsRefused, s.Diffs[1].IsFailed, s.Diffs[1].Error = false, true, "overloaded: shed"
+		},
+	},
 	"write_loops_end": {
 		"not refused":   func(s *sample) { s.WriteBackChains[0].Length = 33 },
 		"refused early": func(s *sample) { s.WriteBackChains[0].Length = 31 },
