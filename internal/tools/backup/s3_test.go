@@ -4,13 +4,13 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -27,6 +27,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 )
 
 const bucketURL = "s3://backups"
@@ -42,15 +44,11 @@ func startS3Server(t *testing.T) S3Config {
 		"server", "-s3", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-dir=.", "-s3.config=s3.json", "-s3.port.iceberg=0",
 		"-master.volumeSizeLimitMB=64", "-volume.max=32", "-volume.minFreeSpace=100MiB", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	var listeners []net.Listener
 	for _, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		port, reservation, err := localcluster.ReservePort()
 		require.NoError(t, err)
-		listeners, arguments = append(listeners, listener), append(arguments, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
-	}
-	config.Endpoint = "http://" + listeners[0].Addr().String()
-	for _, listener := range listeners {
-		require.NoError(t, listener.Close())
+		t.Cleanup(func() { _ = reservation.Close() })
+		arguments, config.Endpoint = append(arguments, fmt.Sprintf("-%s=%d", flag, port)), cmp.Or(config.Endpoint, "http://"+localcluster.FormatAddress(port))
 	}
 	var output bytes.Buffer
 	server := exec.Command("weed", arguments...)
