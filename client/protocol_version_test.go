@@ -32,12 +32,14 @@ func TestNodeRefusesAnotherProtocolVersion(t *testing.T) {
 	requireRefusal := func(ctx context.Context, method, expected string) {
 		refusal := apierror.Convert(connection.Invoke(ctx, method, &rootdiffv1.GetTopologyRequest{}, &rootdiffv1.Topology{}))
 		require.ErrorIs(t, refusal, client.ErrInvalidArgument, method)
-		require.ErrorContains(t, refusal, "expected protocol version 4, actual "+expected, method)
+		require.ErrorContains(t, refusal, "expected protocol version 5, actual "+expected, method)
 	}
 	for _, method := range []string{"/rootdiff.v1.Replica/GetTopology", "/rootdiff.v1.Push/PushChanges", "/rootdiff.peer.v1.Placement/Sync"} {
 		requireRefusal(t.Context(), method, "3 or earlier")
 	}
-	requireRefusal(metadata.AppendToOutgoingContext(t.Context(), "rootdiff-protocol", "5"), rootdiffv1.Replica_GetTopology_FullMethodName, `"5"`)
+	for _, version := range []string{"4", "6"} {
+		requireRefusal(metadata.AppendToOutgoingContext(t.Context(), "rootdiff-protocol", version), rootdiffv1.Replica_GetTopology_FullMethodName, `"`+version+`"`)
+	}
 	_, err = rootdiffv1.NewStoreClient(connection).ListShards(t.Context(), &rootdiffv1.ListShardsRequest{})
 	require.NoError(t, err, "a plain client names no version")
 }

@@ -3,7 +3,9 @@
 package operations
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -24,7 +26,9 @@ import (
 const consumerRetention = 10 * time.Second
 
 // followWithReleased runs the released "follow" with arguments until it has the last version and has reported that.
-func (f *upgradeFixture) followWithReleased(arguments ...string) {
+// It returns the last cursor of each shard.
+func (f *upgradeFixture) followWithReleased(arguments ...string) map[uint32]client.Cursor {
+	cursors := map[uint32]client.Cursor{}
 	path := filepath.Join(f.t.TempDir(), "changes")
 	output, err := os.Create(path)
 	require.NoError(f.t, err)
@@ -35,13 +39,27 @@ func (f *upgradeFixture) followWithReleased(arguments ...string) {
 	f.waitUntil(func(collect *assert.CollectT) {
 		lines, err := os.ReadFile(path)
 		assert.NoError(collect, err)
+		for line := range bytes.Lines(lines) {
+			var fields struct {
+				Shard  uint32
+				Cursor client.Cursor
+			}
+			if assert.NoError(collect, json.Unmarshal(line, &fields)) && fields.Cursor != "" {
+				cursors[fields.Shard] = fields.Cursor
+			}
+		}
 		for _, root := range f.versions[len(f.versions)-1].roots {
-			assert.True(collect, strings.Contains(string(lines), string(root.Cursor)), "shard %d", root.Shard)
+			// From format 4 on, a consumer's cursor also names its slot.
+			expected, _ := client.ParseCursor(root.Cursor)
+			actual, err := client.ParseCursor(cursors[root.Shard])
+			assert.NoError(collect, err, "shard %d", root.Shard)
+			assert.Equal(collect, []any{expected.Position, root.Root, 0}, []any{actual.Position, actual.Root, len(actual.LastKey)}, "shard %d", root.Shard)
 		}
 	})
 	time.Sleep(2500 * time.Millisecond)
 	require.NoError(f.t, command.Process.Signal(syscall.SIGTERM))
 	require.NoError(f.t, command.Wait())
+	return cursors
 }
 
 // testHoldsAndGroupCursors requires that a held consumer and a held group resume from the cursors that they had before the
@@ -52,9 +70,12 @@ func (f *upgradeFixture) testHoldsAndGroupCursors() {
 	f.addPlainVersion(2000)
 	heldVersion := f.versions[1]
 	var consumers sync.WaitGroup
+	var cursors map[uint32]client.Cursor
 	for flag, name := range map[string]string{"--name": "search", "--group": "billing"} {
 		consumers.Go(func() {
-			f.followWithReleased(flag, name)
+			if lastCursors := f.followWithReleased(flag, name); name == "search" {
+				cursors = lastCursors
+			}
 			f.requireReleasedSuccess("consumer", "hold", name, "--limit", "1h")
 		})
 	}
@@ -81,10 +102,6 @@ func (f *upgradeFixture) testHoldsAndGroupCursors() {
 	f.versions = []archiveVersion{heldVersion}
 	f.verifyDiffs()
 
-	cursors := map[uint32]client.Cursor{}
-	for _, root := range heldVersion.roots {
-		cursors[root.Shard] = root.Cursor
-	}
 	loadCursors := func(context.Context) (map[uint32]client.Cursor, error) { return maps.Clone(cursors), nil }
 	for _, options := range []client.FollowOptions{{ConsumerName: "search", LoadCursors: loadCursors}, {Group: "billing", StoreCursors: true}} {
 		f.verifyResumption(options, heldVersion)

@@ -33,7 +33,7 @@ import (
 )
 
 // releasedCommits[i] writes format version i+1.
-var releasedCommits = []string{"8618c2c", "46be621", "8e7ec58"}
+var releasedCommits = []string{"8618c2c", "46be621", "8e7ec58", "1f3fee5a"}
 
 // programs holds the paths of the builds of rootdiff. The current one has small limits, so it merges files constantly.
 type programs struct {

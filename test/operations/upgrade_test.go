@@ -34,15 +34,20 @@ func TestUpgradeFromReleases(t *testing.T) {
 	run("unread_damage", 1, localcluster.Config{ShardCount: 1}, (*upgradeFixture).testUnreadDamage)
 	run("unread_damage_of_sole_replica", 1, localcluster.Config{NodeCount: 2, ShardCount: 1, ReplicaCount: 1}, (*upgradeFixture).testUnreadDamageOfSoleReplica)
 	for formatVersion := 1; formatVersion <= len(built.released); formatVersion++ {
-		run("refusals", formatVersion, localcluster.Config{}, (*upgradeFixture).testRefusals)
+		run("refusals", formatVersion, localcluster.Config{}, func(f *upgradeFixture) { f.testRefusals(formatVersion) })
 		run("kills", formatVersion, localcluster.Config{}, (*upgradeFixture).testKillsUnderLoadAndDuringMigration)
 		run("move", formatVersion, localcluster.Config{NodeCount: 4}, (*upgradeFixture).testKillDuringMove)
 		run("repair", formatVersion, localcluster.Config{}, (*upgradeFixture).testKillDuringRepair)
-		if formatVersion < len(built.released) {
-			run("partial_upgrade", formatVersion, localcluster.Config{}, func(f *upgradeFixture) { f.testKillDuringPartialUpgrade(built.released[formatVersion:]) })
+		if formatVersion < wire.FormatVersion3 { // Only formats 1 to 3 run beside each other.
+			run("partial_upgrade", formatVersion, localcluster.Config{}, func(f *upgradeFixture) {
+				f.testKillDuringPartialUpgrade(built.released[formatVersion:wire.FormatVersion3])
+			})
 		}
 		if formatVersion >= wire.FormatVersion2 {
 			run("consumers", formatVersion, localcluster.Config{Retention: consumerRetention}, (*upgradeFixture).testHoldsAndGroupCursors)
+		}
+		if formatVersion >= wire.FormatVersion4 {
+			run("operations_and_times", formatVersion, localcluster.Config{}, (*upgradeFixture).testOperationsTimesAndBackups)
 		}
 	}
 }
@@ -169,17 +174,22 @@ func (f *upgradeFixture) testKillDuringPartialUpgrade(laterPrograms []string) {
 }
 
 // testRefusals upgrades one node at a time, against the instructions, so that each version meets the other.
-func (f *upgradeFixture) testRefusals() {
-	const versionRefusal, releaseRefusal = "expected protocol version 4, actual 3 or earlier", "the node runs an earlier release"
+func (f *upgradeFixture) testRefusals(formatVersion int) {
+	versionRefusal, releaseRefusal, directoryRefusal := "expected protocol version 5, actual 3 or earlier", "the node runs an earlier release", "not a directory"
+	exitCode, code := 5, client.ErrUnavailable
+	if formatVersion == wire.FormatVersion4 { // It checks the version of a call itself.
+		versionRefusal, releaseRefusal, directoryRefusal = "expected protocol version 5, actual ", "expected protocol version 4, actual ", "expected format version 1 to 4, actual 5"
+		exitCode, code = 2, client.ErrInvalidArgument
+	}
 	f.addPlainVersion(2000)
 	for _, arguments := range [][]string{{"put", "key", "value"}, {"status"}, {"token", "create", "billing-2", "--consumer", "billing"}} {
-		assert.Contains(f.t, f.requireExitCode(5, append(arguments, "--timeout=2s")...), releaseRefusal)
+		assert.Contains(f.t, f.requireExitCode(exitCode, append(arguments, "--timeout=2s")...), releaseRefusal)
 	}
 	// An earlier release examines the token before the name of the service.
 	foreignClient, err := client.New(client.Config{Endpoints: f.Endpoints(), Token: "unknown", Timeout: 2 * time.Second})
 	require.NoError(f.t, err)
 	_, err = foreignClient.Get(f.t.Context(), []byte("key"))
-	require.ErrorIs(f.t, err, client.ErrUnavailable)
+	require.ErrorIs(f.t, err, code)
 	require.NoError(f.t, foreignClient.Close())
 
 	require.NoError(f.t, f.Terminate(2))
@@ -201,7 +211,7 @@ func (f *upgradeFixture) testRefusals() {
 	expectedFiles := readFiles(f.t, node.DataDirectory)
 	output, err = f.runReleased(node.Argv[1:]...)
 	require.Error(f.t, err)
-	assert.Contains(f.t, output, "not a directory")
+	assert.Contains(f.t, output, directoryRefusal)
 	assert.NotContains(f.t, output, "empty the data directory")
 	require.True(f.t, maps.Equal(expectedFiles, readFiles(f.t, node.DataDirectory)), "the released program has changed a file")
 

@@ -159,10 +159,11 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 	if len(entry.Data) == 0 || command.BaseVersion != m.state.GetVersion() {
 		return false, nil
 	}
+	previous := m.state
 	if command.Delta != nil {
 		m.state = mergeDelta(m.state, command.Delta)
 	}
-	if command.MigrationUnixMs != 0 {
+	if command.MigrationUnixMs != 0 && needsConversion(previous, m.state) {
 		m.applyMigration(time.UnixMilli(command.MigrationUnixMs))
 	}
 	m.legacyConsumers.ApplyEntry(command, m.state.GetHolds())

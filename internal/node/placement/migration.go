@@ -19,7 +19,7 @@ import (
 // applying it. So no request, heartbeat or controller round ever sees such metadata on a leader. The entry carries no
 // converted records, which can exceed the size of an entry: every replica converts its own at the same log index.
 
-// migrateMetadata converts snapshot, which has an earlier format, in place. Its result must depend only on the arguments.
+// migrateMetadata converts snapshot, which has a format before version 4, in place. Its result must depend only on the arguments.
 // snapshot.State and its Holds are copies that have the entry's version; all other records are shared, and must be replaced.
 func migrateMetadata(snapshot *peerpb.MetadataSnapshot, migratedAt time.Time) {
 	snapshot.Groups = group.Migrate(snapshot.Consumers, snapshot.State, migratedAt)
@@ -38,6 +38,12 @@ func isMigrated(state *peerpb.ClusterState) bool {
 	return state.GetFormatVersion() == wire.LatestFormatVersion
 }
 
+// needsConversion reports whether the records of previous need migrateMetadata to become those of next. previous may be nil.
+// Formats 4 and 5 have the same records.
+func needsConversion(previous, next *peerpb.ClusterState) bool {
+	return getFormatVersion(previous) < wire.FormatVersion4 && getFormatVersion(next) >= wire.FormatVersion4
+}
+
 // checkFormatVersion refuses a file or log entry that this program cannot read.
 func checkFormatVersion(version uint32) error {
 	if version < wire.FormatVersion1 || version > wire.LatestFormatVersion {
@@ -54,7 +60,7 @@ func (m *machine) proposeMigration() bool {
 	}
 	d := newDraft(state)
 	d.FormatVersion = wire.LatestFormatVersion
-	if d.Holds != nil {
+	if d.Holds != nil && needsConversion(state, d.ClusterState) {
 		// A node's copy in format 1 may lack the holds at any version, so the next delta must carry them.
 		d.Holds = proto.CloneOf(d.Holds)
 		d.Holds.Version = d.Version

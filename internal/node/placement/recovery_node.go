@@ -149,7 +149,7 @@ func (m *machine) SkipTo(_, index uint64) error {
 		record.HasStandbyCopy = record.HasStandbyCopy && m.agent.fence.keepsStandbyEntries.Load()
 	}
 	m.mutex.Lock()
-	needsMigration := m.state != nil && !isMigrated(m.state) && isMigrated(state)
+	needsMigration := m.state != nil && needsConversion(m.state, state)
 	m.appliedIndex, m.state = index, state
 	if needsMigration {
 		m.applyMigration(time.Now())

@@ -110,7 +110,7 @@ func TestMachineRefusesUnknownEntryFormat(t *testing.T) {
 	data, err := proto.Marshal(&peerpb.MetadataEntry{FormatVersion: wire.LatestFormatVersion + 1})
 	require.NoError(t, err)
 	err = (&machine{}).Apply([]multiraft.Entry{{Index: 5, Data: data}})
-	require.EqualError(t, err, "metadata entry 5: expected format version 1 to 4, actual 5")
+	require.EqualError(t, err, "metadata entry 5: expected format version 1 to 5, actual 6")
 }
 
 func TestSilenceCountsFromStartOfListening(t *testing.T) {

@@ -24,7 +24,7 @@ func (protocolVersionCredentials) GetRequestMetadata(context.Context, ...string)
 func (protocolVersionCredentials) RequireTransportSecurity() bool { return false }
 
 // CheckProtocolVersion refuses a call of a node or a Go client of another version. Versions 1 to 3 neither send nor check the
-// header, so the services that they share with version 4 have other names, and each side refuses the other's.
+// header, so the services that they share with later versions have other names, and each side refuses the other's.
 //
 // The code is one that ends a client's call at once, and that stops no node: the caller may belong to another cluster.
 func CheckProtocolVersion(method string, headers metadata.MD) error {

@@ -11,6 +11,8 @@ const (
 	FormatVersion3 = 3
 	// FormatVersion4 adds operations, hold slots and exclusive leases.
 	FormatVersion4 = 4
+	// FormatVersion5 adds sites, and log entries with SIMD blocks.
+	FormatVersion5 = 5
 	// LatestFormatVersion is the version of this program, and of every node and Go client that it accepts.
-	LatestFormatVersion = FormatVersion4
+	LatestFormatVersion = FormatVersion5
 )

@@ -261,7 +261,7 @@ func TestMismatchedPeerIsRefused(t *testing.T) {
 
 		hello := foreign.buildHello(3)
 		hello.ProtocolVersion++
-		require.ErrorContains(t, foreign.checkHello(hello), "expected peer protocol version 4, actual 5")
+		require.ErrorContains(t, foreign.checkHello(hello), "expected peer protocol version 5, actual 6")
 	})
 }
 

@@ -115,7 +115,7 @@ func (c *Cluster) listActiveNodes() (active []Node, err error) {
 
 // DialListener connects as an administrator, past any proxy.
 func (n Node) DialListener() (*grpc.ClientConn, error) {
-	options := rpc.NewDialOptions()
+	options := rpc.NewUnversionedDialOptions()
 	if n.administratorTLS != nil {
 		options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(n.administratorTLS)))
 	}
