@@ -153,10 +153,6 @@ func beginImport(ctx context.Context, command *dataCommand, path string, checked
 		return run, err
 	}
 	plan.content.IsStream = options.IsStream
-	plan.prepareContinuation = func(continued *transfer.UndoFile, options *client.OperationOptions) error {
-		options.Start = continued.ListCursors()
-		return nil
-	}
 	run, err = command.beginOperation(ctx, plan, options.undoPath)
 	options.undoPath = run.getUndoPath()
 	return run, err

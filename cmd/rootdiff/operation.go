@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,16 +21,31 @@ func addUndoFileFlag(command *cobra.Command, path *string) {
 type operationPlan struct {
 	// content is what a new undo file gets.
 	content *transfer.UndoFile
-	// options has no ID, which comes from the undo file.
+	// options gets its ID from the undo file.
 	options client.OperationOptions
-	// prepareContinuation, if set, gets the undo file of an interrupted run. It may refuse that, or adapt options.
-	prepareContinuation func(continued *transfer.UndoFile, options *client.OperationOptions) error
+	// isContinued is true if content is the undo file of an interrupted run.
+	isContinued bool
 }
 
 // planOperation starts at the current roots. description identifies the command and its input.
 func (c *dataCommand) planOperation(ctx context.Context, description string) (operationPlan, error) {
 	roots, err := c.client.ListShards(ctx)
 	return operationPlan{content: transfer.NewUndoFile(description, transfer.NewShardCursors(roots))}, err
+}
+
+// adoptInterruptedRun makes the plan that of the first run in interrupted, if that is of the same command, so that a preview
+// selects the keys that the continuation will change.
+func (p *operationPlan) adoptInterruptedRun(interrupted *transfer.UndoFile) {
+	if p.isContinued = interrupted.IsContinuedBy(p.content); p.isContinued {
+		p.setFirstRun(interrupted)
+	}
+}
+
+func (p *operationPlan) setFirstRun(continued *transfer.UndoFile) {
+	p.content, p.options.ID = continued, continued.OperationID
+	if p.options.Reverts == nil {
+		p.options.Start = continued.ListCursors()
+	}
 }
 
 // operationRun is a bulk write that has begun on its shards.
@@ -63,14 +77,14 @@ func (c *dataCommand) beginOperation(ctx context.Context, plan operationPlan, un
 	var continued *transfer.UndoFile
 	if run.undoOutput != nil {
 		continued, err = transfer.StartUndoFile(run.undoOutput, plan.content)
-		if continued != nil && plan.prepareContinuation != nil {
-			err = plan.prepareContinuation(continued, &plan.options)
-		}
 		if err != nil {
 			return run, fmt.Errorf("--undo-file %s: %w", run.getUndoPath(), err)
 		}
 	}
-	run.id = cmp.Or(continued, plan.content).OperationID
+	if continued != nil {
+		plan.setFirstRun(continued)
+	}
+	run.id = plan.content.OperationID
 	plan.options.ID = run.id
 	run.OperationRun, err = c.client.BeginOperation(ctx, plan.options)
 	if err != nil && continued != nil && plan.options.Reverts == nil {

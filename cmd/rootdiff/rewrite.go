@@ -39,6 +39,7 @@ type rewrite struct {
 
 // run counts the keys and asks for confirmation, unless the flags say otherwise, and then changes them.
 func (r *rewrite) run(ctx context.Context) error {
+	r.plan.adoptInterruptedRun(transfer.ReadInterruptedUndoFile(r.flags.undoPath))
 	if r.flags.isDryRun {
 		return r.previewKeys(ctx, func(keys [][]byte) {
 			for _, key := range keys {
@@ -50,7 +51,7 @@ func (r *rewrite) run(ctx context.Context) error {
 	if !r.flags.isForced {
 		var err error
 		keyCount, err = r.countKeys(ctx)
-		if err == nil && keyCount == 0 {
+		if err == nil && keyCount == 0 && !r.plan.isContinued {
 			// A delayed step of a killed command must not follow this one. One that precedes the fence needs a confirmation.
 			var run operationRun
 			run, err = r.beginOperation(ctx, r.plan, os.DevNull)
@@ -61,7 +62,8 @@ func (r *rewrite) run(ctx context.Context) error {
 				return r.applySteps(ctx, run, 0, "")
 			}
 		}
-		if err == nil {
+		// A continuation changes only keys of the first run, so one with none left has nothing to confirm.
+		if err == nil && keyCount > 0 {
 			err = confirmAction(r.Command, r.warningFormat, keyCount)
 		}
 		if err != nil {
@@ -72,13 +74,37 @@ func (r *rewrite) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.plan.content.Period != nil {
+		fmt.Fprintf(r.ErrOrStderr(), "rootdiff: after an interruption, %s\n", r.formatContinuationAdvice(run))
+	}
 	return r.applySteps(ctx, run, keyCount, run.getUndoPath())
+}
+
+// formatContinuationAdvice names the command that finishes the job of run. Without its undo file, a repetition of the
+// command line would resolve relative times and the starting roots anew.
+func (r *rewrite) formatContinuationAdvice(run operationRun) string {
+	overrides := map[string]string{}
+	if run.undoOutput != nil {
+		overrides["undo-file"] = run.getUndoPath()
+	} else if r.plan.options.Reverts == nil {
+		return "a repetition is a new deletion, which includes the keys that were stored meanwhile"
+	}
+	if period := r.plan.content.Period; period != nil {
+		overrides["since"] = describeTime(period.Since.Time)
+		if !period.Until.Time.IsZero() {
+			overrides["until"] = describeTime(period.Until.Time)
+		}
+	}
+	return "continue with: " + formatCommandLine(r.Command, overrides)
 }
 
 func (r *rewrite) previewKeys(ctx context.Context, onKeys func(keys [][]byte)) error {
 	preview, err := r.client.PreviewOperation(ctx, r.plan.options)
 	if err == nil {
 		_, err = r.steps.Run(ctx, preview, 0, func(result client.StepResult) { onKeys(result.Keys) })
+	}
+	if err != nil && r.plan.isContinued && r.plan.options.Reverts == nil {
+		return fmt.Errorf("--undo-file %s: %w", r.flags.undoPath, transfer.ExplainExpiredStart(err))
 	}
 	return err
 }
@@ -107,7 +133,7 @@ func (r *rewrite) applySteps(ctx context.Context, run operationRun, keyCount int
 	case errors.Is(err, client.ErrResnapshotRequired) || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrConditionFailed):
 		return fmt.Errorf("%w; %s at least %d keys", err, r.pastVerb, totals.ChangedCount)
 	case err != nil:
-		return fmt.Errorf("%w; %s at least %d keys, run the command again to continue", err, r.pastVerb, totals.ChangedCount)
+		return fmt.Errorf("%w; %s at least %d keys; %s", err, r.pastVerb, totals.ChangedCount, r.formatContinuationAdvice(run))
 	case r.isJSON():
 		return writeJSON(r.stdout, struct {
 			transfer.StepTotals
@@ -139,9 +165,6 @@ func deletePrefix(ctx context.Context, command *dataCommand, prefixText string, 
 		return err
 	}
 	plan.options.Start = plan.content.ListCursors()
-	plan.prepareContinuation = func(continued *transfer.UndoFile, _ *client.OperationOptions) error {
-		return transfer.CheckDeletionContinuation(ctx, command.client, continued, plan.content, prefixes[0])
-	}
 	steps := transfer.Steps{Method: transfer.Stepper.DeletePrefixStep, Shards: plan.content.Shards, Prefixes: prefixes}
 	return (&rewrite{command, flags, plan, steps, "This deletes %d keys.", "deleted"}).run(ctx)
 }

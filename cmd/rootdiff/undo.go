@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
@@ -76,21 +78,52 @@ func undoPeriod(ctx context.Context, command *dataCommand, prefixes [][]byte, fl
 	if err := command.useBulkTimeout(ctx); err != nil {
 		return err
 	}
-	from, since, err := transfer.ListRoots(ctx, command.client, flags.sinceText)
+	period, err := resolvePeriod(ctx, command.client, prefixes, flags)
 	if err != nil {
-		return fmt.Errorf("--since: %w", err)
+		return err
 	}
-	to, until, err := transfer.ListRoots(ctx, command.client, flags.until)
-	switch {
-	case err != nil:
-		return fmt.Errorf("--until: %w", err)
-	case !until.IsZero() && !since.Before(until):
+	since, until := period.Since.Time, period.Until.Time
+	if !until.IsZero() && !since.Before(until) {
 		return newUsageError("--since is %s and --until %s, expected an earlier and a later second", describeTime(since), describeTime(until))
 	}
-	start, end := transfer.UndoFile{Shards: transfer.NewShardCursors(from)}, transfer.UndoFile{Shards: transfer.NewShardCursors(to)}
-	target := client.RevertTarget{From: start.ListCursors(), To: end.ListCursors()}
-	warningFormat := fmt.Sprintf("This reverts %%d keys that changed from %s until %s.", describeTime(since), describeTime(until))
-	return revertTarget(ctx, command, "--since", &target, transfer.Steps{Shards: start.Shards, Prefixes: prefixes}, warningFormat, flags)
+	undo, err := planUndo(ctx, command, "--since", period.GetTarget(), prefixes, flags)
+	if err != nil {
+		return err
+	}
+	undo.plan.content.Period = period
+	untilText := "the start of this undo"
+	if !until.IsZero() {
+		untilText = describeTime(until)
+	}
+	undo.warningFormat = fmt.Sprintf("This reverts %%d keys that changed from %s until %s.", describeTime(since), untilText)
+	return undo.run(ctx)
+}
+
+// resolvePeriod returns the period of the interrupted run in --undo-file if the flags name it, and otherwise resolves them now.
+func resolvePeriod(ctx context.Context, store *client.Client, prefixes [][]byte, flags *undoFlags) (*transfer.Period, error) {
+	if file := transfer.ReadInterruptedUndoFile(flags.undoPath); file != nil && file.Period != nil &&
+		file.Command == describeUndo("--since", file.Period.GetTarget(), prefixes) &&
+		file.Period.Since.IsNamedBy(flags.sinceText) && file.Period.Until.IsNamedBy(flags.until) {
+		return file.Period, nil
+	}
+	since, err := transfer.ResolvePeriodBound(ctx, store, flags.sinceText)
+	if err != nil {
+		return nil, fmt.Errorf("--since: %w", err)
+	}
+	untilText := cmp.Or(flags.until, "now")
+	if untilText == "now" && flags.undoPath == os.DevNull {
+		// Without an undo file, only a time can name the same end again.
+		present, err := store.GetTime(ctx)
+		if err != nil {
+			return nil, err
+		}
+		untilText = describeTime(present.Truncate(time.Second).Add(time.Second))
+	}
+	until, err := transfer.ResolvePeriodBound(ctx, store, untilText)
+	if err != nil {
+		return nil, fmt.Errorf("--until: %w", err)
+	}
+	return &transfer.Period{Since: since, Until: until}, nil
 }
 
 func undoFile(ctx context.Context, command *dataCommand, path string, prefixes [][]byte, flags *undoFlags) error {
@@ -123,17 +156,25 @@ func undoFile(ctx context.Context, command *dataCommand, path string, prefixes [
 	if err := command.useBulkTimeout(ctx); err != nil {
 		return err
 	}
-	return revertTarget(ctx, command, path, &target, transfer.Steps{Shards: file.Shards, Prefixes: prefixes}, "This reverts %d keys.", flags)
-}
-
-// revertTarget sets steps.Method. source names the origin of target.
-func revertTarget(ctx context.Context, command *dataCommand, source string, target *client.RevertTarget, steps transfer.Steps, warningFormat string, flags *undoFlags) error {
-	plan, err := command.planOperation(ctx, fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", source, steps.Prefixes, xxhash.Sum64String(fmt.Sprint(*target))))
+	undo, err := planUndo(ctx, command, path, &target, prefixes, flags)
 	if err != nil {
 		return err
 	}
-	plan.options.Reverts, steps.Method = target, transfer.Stepper.RevertStep
-	return (&rewrite{command, &flags.rewriteFlags, plan, steps, warningFormat, "reverted"}).run(ctx)
+	undo.steps.Shards = file.Shards
+	return undo.run(ctx)
+}
+
+// describeUndo returns the Command of the undo's own undo file.
+func describeUndo(source string, target *client.RevertTarget, prefixes [][]byte) string {
+	return fmt.Sprintf("undo %q --prefix=%q (checksum %016x)", source, prefixes, xxhash.Sum64String(fmt.Sprint(*target)))
+}
+
+// planUndo returns the undo of target on all shards. source names the origin of target.
+func planUndo(ctx context.Context, command *dataCommand, source string, target *client.RevertTarget, prefixes [][]byte, flags *undoFlags) (*rewrite, error) {
+	plan, err := command.planOperation(ctx, describeUndo(source, target, prefixes))
+	plan.options.Reverts = target
+	steps := transfer.Steps{Method: transfer.Stepper.RevertStep, Shards: plan.content.Shards, Prefixes: prefixes}
+	return &rewrite{command, &flags.rewriteFlags, plan, steps, "This reverts %d keys.", "reverted"}, err
 }
 
 func readUndoFile(path string, input *os.File) (*transfer.UndoFile, error) {

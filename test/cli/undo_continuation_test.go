@@ -55,13 +55,14 @@ func TestPipedImportRefusesUndoFile(t *testing.T) {
 	require.Zero(t, s.countKeys("second"))
 }
 
-func TestDeletionOfOtherKeysRefusesUndoFile(t *testing.T) {
+func TestContinuedDeletionKeepsOtherKeys(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("import", "bulk.csv")
 	arguments := []string{"del", "--prefix=bulk/", "--force", "--undo-file=undo"}
 	require.NotZero(t, s.startBulkWrite(arguments...).stopProcess(syscall.SIGTERM))
 	s.runCommand("del", "--prefix=bulk/", "--force")
 	s.runCommand("put", "bulk/later", "created")
+	require.Zero(t, s.runJSON(arguments...)["changed_count"])
 	s.expectError(exitUsage, "the file exists", arguments...)
 	require.Equal(t, 1, s.countKeys(""))
 }

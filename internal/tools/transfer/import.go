@@ -84,13 +84,13 @@ type importer struct {
 
 // Import writes the records of input as steps of run. Those of one shard apply in file order. After an error,
 // records from NextLine on may or may not have been written.
-func Import(ctx context.Context, store *client.Client, run *client.OperationRun, input io.Reader, options ImportOptions) (ImportResult, error) {
+func Import(parent context.Context, store *client.Client, run *client.OperationRun, input io.Reader, options ImportOptions) (ImportResult, error) {
 	result := ImportResult{NextLine: max(options.StartLine, 1)}
-	shardCount, err := store.GetShardCount(ctx)
+	shardCount, err := store.GetShardCount(parent)
 	if err != nil {
 		return result, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
 	issued := make(chan *writeGroup, maxQueuedGroups)
 	var collector sync.WaitGroup
@@ -135,7 +135,7 @@ func Import(ctx context.Context, store *client.Client, run *client.OperationRun,
 	})
 	close(readDone)
 	collector.Wait()
-	return result, markPartialFailure(cmp.Or(context.Cause(ctx), err), writer.mayHaveWritten.Load())
+	return result, markPartialFailure(parent, cmp.Or(context.Cause(ctx), err), writer.mayHaveWritten.Load())
 }
 
 // issueAgedGroups enforces maxGroupAge, also while the input is idle. It issues the last group when readDone is closed.

@@ -85,7 +85,7 @@ func (s Steps) Run(ctx context.Context, stepper Stepper, keysPerSecond uint, onS
 		})
 	}
 	if err != nil {
-		err = markPartialFailure(cmp.Or(context.Cause(ctx), err), mayHaveWritten)
+		err = markPartialFailure(ctx, cmp.Or(context.Cause(ctx), err), mayHaveWritten)
 	}
 	return totals, err
 }

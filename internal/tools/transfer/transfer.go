@@ -3,6 +3,7 @@
 package transfer
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -30,10 +31,11 @@ func newLimiter(recordsPerSecond uint) *rate.Limiter {
 	return rate.NewLimiter(rate.Limit(recordsPerSecond), int(max(recordsPerSecond/20, 1)))
 }
 
-// markPartialFailure turns a transient failure of a bulk write into outcome_unknown if hasWritten, since the
-// transient codes promise that nothing was applied.
-func markPartialFailure(err error, hasWritten bool) error {
-	if hasWritten && (errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.Overloaded) || errors.Is(err, apierror.DiskFull)) {
+// markPartialFailure turns a transient failure of a bulk write, or the end of the caller's ctx, into outcome_unknown if
+// hasWritten, since the transient codes promise that nothing was applied.
+func markPartialFailure(ctx context.Context, err error, hasWritten bool) error {
+	isInterrupted := ctx.Err() != nil && errors.Is(err, context.Cause(ctx))
+	if hasWritten && (isInterrupted || errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.Overloaded) || errors.Is(err, apierror.DiskFull)) {
 		return apierror.New(apierror.OutcomeUnknown, "the command may be partly applied: %v", err)
 	}
 	return err

@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +17,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/atomicfile"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 )
 
@@ -62,8 +65,40 @@ type UndoFile struct {
 	IsStream bool `json:"is_stream,omitempty"`
 	// Shards holds the roots before the first run. Their cursors have the cluster ID.
 	Shards []ShardCursor `json:"shards"`
+	// Period is set for "undo --since".
+	Period *Period `json:"period,omitempty"`
 
 	isFinished bool
+}
+
+// Period is what the first run of "undo --since" has resolved its flags to.
+type Period struct {
+	Since PeriodBound `json:"since"`
+	Until PeriodBound `json:"until"`
+}
+
+// GetTarget returns every change of the period.
+func (p *Period) GetTarget() *client.RevertTarget {
+	return &client.RevertTarget{From: p.Since.Cursors, To: p.Until.Cursors}
+}
+
+// PeriodBound is one end of a Period. Time is zero if Cursors are the roots that were current.
+type PeriodBound struct {
+	Text    string          `json:"text"`
+	Time    time.Time       `json:"time,omitzero"`
+	Cursors []client.Cursor `json:"cursors"`
+}
+
+// ResolvePeriodBound takes the atText of ListRoots.
+func ResolvePeriodBound(ctx context.Context, store *client.Client, atText string) (PeriodBound, error) {
+	roots, at, err := ListRoots(ctx, store, atText)
+	return PeriodBound{atText, at, (&UndoFile{Shards: NewShardCursors(roots)}).ListCursors()}, err
+}
+
+// IsNamedBy reports whether text is that of the first run, or the absolute form of its time.
+func (b *PeriodBound) IsNamedBy(text string) bool {
+	at, _, _ := wire.ParseTime(text) // Other text gives the zero time.
+	return cmp.Or(text, "now") == cmp.Or(b.Text, "now") || !at.IsZero() && at.Unix() == b.Time.Unix()
 }
 
 // NewUndoFile describes a new operation that starts at roots.
@@ -141,10 +176,28 @@ func StartUndoFile(output *os.File, content *UndoFile) (continued *UndoFile, _ e
 		return nil, fmt.Errorf("the file exists and cannot be continued: %w", err)
 	case existing.IsStream || content.IsStream:
 		return nil, newContinuationError("an import from a pipe needs its own undo file")
-	case !existing.HasOperation() || existing.isFinished || existing.Command != content.Command || !existing.hasSameShards(content):
+	case !existing.IsContinuedBy(content):
 		return nil, newContinuationError("is not from an interrupted run of this command with this input on this cluster")
 	}
 	return existing, nil
+}
+
+// ReadInterruptedUndoFile returns nil unless path is the undo file of an unfinished command. It takes no lock, and leaves
+// the report of an unusable file to StartUndoFile.
+func ReadInterruptedUndoFile(path string) *UndoFile {
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	data, _ := os.ReadFile(path)
+	if file, err := ReadUndoFile(bytes.NewReader(data)); err == nil && !file.isFinished {
+		return file
+	}
+	return nil
+}
+
+// IsContinuedBy reports whether f, which may be nil, is from an interrupted run of the command of content.
+func (f *UndoFile) IsContinuedBy(content *UndoFile) bool {
+	return f != nil && f.HasOperation() && !f.isFinished && f.Command == content.Command && f.hasSameShards(content)
 }
 
 // FinishUndoFile makes StartUndoFile refuse output, which must be open for appending.
@@ -172,26 +225,4 @@ func ExplainExpiredStart(err error) error {
 		return newContinuationError("its starting roots are no longer retained")
 	}
 	return err
-}
-
-// CheckDeletionContinuation refuses to continue the deletion of prefix in continued at the roots of current,
-// if keys have been stored there in between: that is a deletion of other keys, and one undo would restore both.
-// It also refuses if an undo cannot use the roots of continued. A diff is no proof of that, since it also accepts a held root.
-func CheckDeletionContinuation(ctx context.Context, store *client.Client, continued, current *UndoFile, prefix []byte) error {
-	preview, err := store.PreviewOperation(ctx, client.OperationOptions{Start: continued.ListCursors()})
-	if err == nil {
-		_, err = preview.StartSteps(ctx, [][]byte{prefix})
-	}
-	if err != nil {
-		return ExplainExpiredStart(err)
-	}
-	return ExplainExpiredStart(visitConcurrently(ctx, continued.Shards, maxConcurrentShards, func(ctx context.Context, index int, start ShardCursor) error {
-		diff := client.DiffOptions{Shard: start.Shard, From: start.Cursor, To: current.Shards[index].Cursor, Prefixes: [][]byte{prefix}}
-		return store.Diff(ctx, diff, func(page client.Page) error {
-			if slices.ContainsFunc(page.Changes, func(change client.Change) bool { return change.Kind != client.ChangeDelete }) {
-				return newContinuationError("keys under --prefix have been written since its first run")
-			}
-			return nil
-		})
-	}))
 }
