@@ -129,7 +129,15 @@ func newDiffCommand(global *globalFlags) *cobra.Command {
 			if _, err := command.prepareLineOutput(ctx, true, func(uint32) (linefile.Resumption, error) { return resumption, nil }); err != nil {
 				return err
 			}
-			return command.client.Diff(ctx, options, command.printPage)
+			previousCursor := options.From
+			return command.client.Diff(ctx, options, func(page client.Page) error {
+				shardCount, err := command.client.GetShardCount(ctx)
+				if err == nil {
+					err = command.printPage(page, previousCursor, shardCount)
+				}
+				previousCursor = page.Cursor
+				return err
+			})
 		}),
 	}
 	flags := command.Flags()
@@ -154,9 +162,9 @@ func (c *dataCommand) appendChange(buffer []byte, change *client.Change, fields 
 	return buffer
 }
 
-func (c *dataCommand) printPage(page client.Page) error {
+func (c *dataCommand) printPage(page client.Page, previousCursor client.Cursor, shardCount uint32) error {
 	if c.isJSON() {
-		page.Encoded = append(jsonform.AppendPageEnd(page.Encoded, &page), '\n')
+		page.Encoded = append(jsonform.AppendChainedPageEnd(page.Encoded, &page, previousCursor, shardCount), '\n')
 	}
 	err := c.writeChunk(page.Encoded)
 	if err == nil && page.Done && !c.isJSON() {

@@ -89,8 +89,12 @@ func (r *followRun) followChanges(ctx context.Context) (err error) {
 	}
 	r.options.OnHeartbeat = r.newStalenessReporter()
 	r.options.OnError = func(err error) { fmt.Fprintf(r.ErrOrStderr(), "rootdiff: %v\n", err) }
-	return r.client.Follow(ctx, r.options, func(_ context.Context, batch *client.Batch) error {
-		if err := r.printBatch(batch); err != nil {
+	return r.client.Follow(ctx, r.options, func(ctx context.Context, batch *client.Batch) error {
+		shardCount, err := r.client.GetShardCount(ctx)
+		if err == nil {
+			err = r.printBatch(batch, shardCount)
+		}
+		if err != nil {
 			return client.StopFollow(err)
 		}
 		return nil
@@ -167,11 +171,11 @@ func (r *followRun) getResumption(shardCount uint32) (linefile.Resumption, error
 	return resumption, err
 }
 
-func (r *followRun) printBatch(batch *client.Batch) error {
+func (r *followRun) printBatch(batch *client.Batch, shardCount uint32) error {
 	lines := bulkencode.AppendInParallel(nil, batch.Changes, func(buffer []byte, change *client.Change) []byte {
 		return append(jsonform.AppendBatchChange(buffer, batch, change, r.filter.Fields), '\n')
 	})
-	lines = append(jsonform.AppendBatchEnd(lines, batch), '\n')
+	lines = append(jsonform.AppendBatchEnd(lines, batch, shardCount), '\n')
 	r.outputMutex.Lock()
 	err := r.writeChunk(lines)
 	if err == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/transfer"
@@ -69,7 +70,7 @@ func newImportCommand(global *globalFlags) *cobra.Command {
 	flags := command.Flags()
 	flags.BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys alone")
 	flags.UintVar(&options.RecordsPerSecond, "rate", 0, "maximum records per second; 0 means no limit")
-	flags.Int64Var(&options.StartLine, "start-line", 1, "skip the records before this line")
+	flags.Int64Var(&options.StartLine, "start-line", 1, "skip the records before this line, unless the cluster has lost one of them")
 	flags.BoolVar(&options.resume, "resume", false, "record the progress in FILE.resume, and continue from it if it exists")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "only check the input; needs no cluster")
 	addUndoFileFlag(command, &options.undoPath)
@@ -84,10 +85,12 @@ func formatElapsed(startedAt time.Time) string {
 type unmodifiedFileReader struct {
 	file        *os.File
 	initialInfo os.FileInfo
+	// content is file or a section of it.
+	content io.Reader
 }
 
 func (r unmodifiedFileReader) Read(buffer []byte) (int, error) {
-	byteCount, readErr := r.file.Read(buffer)
+	byteCount, readErr := r.content.Read(buffer)
 	info, err := r.file.Stat()
 	if err != nil {
 		return 0, err
@@ -119,7 +122,11 @@ func checkImportInput(ctx context.Context, command *dataCommand, input io.Reader
 		}
 	}
 	checksum, shardSet := xxhash.New(), map[uint32]bool{}
-	err = transfer.ReadWrites(ctx, io.TeeReader(input, checksum), &options.ImportOptions, func(entries []recordfile.Entry) error {
+	var store *client.Client
+	if !options.isDryRun {
+		store = command.client
+	}
+	err = transfer.ReadWrites(ctx, store, io.TeeReader(input, checksum), &options.ImportOptions, func(entries []recordfile.Entry) error {
 		for index := range entries {
 			checked.lastLine = entries[index].Line
 			if len(shardSet) < int(shardCount) {
@@ -185,7 +192,7 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 	defer progress.clear()
 	var input io.Reader = file
 	if isSeekable {
-		input = unmodifiedFileReader{file, info}
+		input = unmodifiedFileReader{file, info, file}
 	}
 	var checked checkedInput
 	if isSeekable || options.isDryRun {
@@ -212,19 +219,28 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		reportedCount = result.RecordCount
 		return nil
 	}
+	monitoredContext, stopMonitor := run.recoveries.Monitor(ctx, command.client)
+	defer stopMonitor()
 	if options.resume {
-		resumed := transfer.ResumedFile{Reader: input, Path: path, Checksum: checked.checksum}
-		result, err = transfer.ResumeImport(ctx, command.client, run.OperationRun, run.id, resumed, options.ImportOptions)
+		resumed := transfer.ResumedFile{Path: path, Checksum: checked.checksum, NewReader: func() io.Reader {
+			return unmodifiedFileReader{file, info, io.NewSectionReader(file, 0, info.Size())}
+		}}
+		result, err = transfer.ResumeImport(monitoredContext, command.client, run.OperationRun, run.id, resumed, options.ImportOptions)
 	} else {
-		result, err = transfer.Import(ctx, command.client, run.OperationRun, input, options.ImportOptions)
+		result, err = transfer.Import(monitoredContext, command.client, run.OperationRun, input, options.ImportOptions)
 	}
 	if err == nil && isSeekable && path != "-" {
 		err = transfer.RemoveImportState(path)
 	}
 	err = run.finish(ctx, err)
+	missing, isMissing := errors.AsType[*transfer.MissingLineError](err)
 	switch {
 	case err == nil || result.NextLine == 0:
 		return result, err
+	case isMissing:
+		return result, apierror.New(apierror.ConditionFailed, "%v; nothing was written: import the whole input again, or remove the unwanted lines from it", missing)
+	case errors.Is(err, transfer.ErrInexactCopy):
+		return result, fmt.Errorf("%w; %d records are imported", err, result.RecordCount)
 	case errors.Is(err, client.ErrConditionFailed):
 		return result, fmt.Errorf("%w; another command has reverted or continued this import", err)
 	case errors.Is(err, transfer.ErrRecovered):

@@ -77,11 +77,24 @@ func AppendKeyVersion(buffer []byte, version *client.KeyVersion) []byte {
 // AppendPageEnd appends what follows a page's changes: {"cursor"}, or for the last page
 // {"done": true, "epoch", "generation", "root", "cursor"}.
 func AppendPageEnd(buffer []byte, page *client.Page) []byte {
-	o := beginObject(buffer)
+	return beginObject(buffer).addPageFields(page).end()
+}
+
+// AppendChainedPageEnd is AppendPageEnd with "previous_cursor", and with "shard_count" if the page begins a snapshot.
+// Those tell an import which state the changes apply to.
+func AppendChainedPageEnd(buffer []byte, page *client.Page, previousCursor client.Cursor, shardCount uint32) []byte {
+	o := beginObject(buffer).addPageFields(page).addString("previous_cursor", string(previousCursor))
+	if previousCursor == "" {
+		o = o.addNumber("shard_count", uint64(shardCount))
+	}
+	return o.end()
+}
+
+func (o object) addPageFields(page *client.Page) object {
 	if page.Done {
 		o = o.addBool("done", true).addPosition(page.Position).addHash("root", page.Root)
 	}
-	return o.addString("cursor", string(page.Cursor)).end()
+	return o.addString("cursor", string(page.Cursor))
 }
 
 // AppendScanEnd appends {"done": true, "count"}.
@@ -100,9 +113,13 @@ func AppendBatch(buffer []byte, batch *client.Batch, fields Fields) []byte {
 	return append(o, ']').end()
 }
 
-// AppendBatchEnd is AppendBatch without "changes", for output with one line per change.
-func AppendBatchEnd(buffer []byte, batch *client.Batch) []byte {
-	return beginObject(buffer).addBatchFields(batch).end()
+// AppendBatchEnd is AppendBatch without "changes", for output with one line per change. It has "shard_count" if the batch begins a snapshot.
+func AppendBatchEnd(buffer []byte, batch *client.Batch, shardCount uint32) []byte {
+	o := beginObject(buffer).addBatchFields(batch)
+	if batch.SnapshotBegin {
+		o = o.addNumber("shard_count", uint64(shardCount))
+	}
+	return o.end()
 }
 
 func (o object) addBatchFields(batch *client.Batch) object {

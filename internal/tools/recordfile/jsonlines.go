@@ -45,9 +45,11 @@ type changeFields struct {
 	Kind           string  `json:"kind"`
 	Shard          *uint32 `json:"shard"`
 	Cursor         string  `json:"cursor"`
-	PreviousCursor string  `json:"previous_cursor"`
+	PreviousCursor *string `json:"previous_cursor"`
 	Version        *uint64 `json:"version"`
 	SnapshotBegin  bool    `json:"snapshot_begin"`
+	ShardCount     uint32  `json:"shard_count"`
+	Done           bool    `json:"done"`
 
 	OldValue       unusedField `json:"old_value"`
 	OldValueBase64 unusedField `json:"old_value_base64"`
@@ -55,7 +57,6 @@ type changeFields struct {
 	Expired        unusedField `json:"expired"`
 	SnapshotEnd    unusedField `json:"snapshot_end"`
 	CaughtUp       unusedField `json:"caught_up"`
-	Done           unusedField `json:"done"`
 	Epoch          unusedField `json:"epoch"`
 	Generation     unusedField `json:"generation"`
 	Root           unusedField `json:"root"`
@@ -165,8 +166,10 @@ func (s jsonLinesSyntax) parseChunk(chunk []byte, firstLine int64) ([]Entry, err
 func (c *changeLine) fillEntry(entry *Entry) (err error) {
 	if c.Cursor != "" && c.Key == nil && c.KeyBase64 == nil {
 		entry.Kind = BatchEnd
+		beginsDiffSnapshot := c.Shard == nil && c.PreviousCursor != nil && *c.PreviousCursor == ""
+		entry.CursorLine = &CursorLine{c.Cursor, c.PreviousCursor, c.SnapshotBegin || beginsDiffSnapshot, c.Done, c.ShardCount}
 		if c.SnapshotBegin {
-			entry.Kind, entry.Key, entry.Value = SnapshotBatchEnd, []byte(c.Cursor), []byte(c.PreviousCursor)
+			entry.Kind, entry.Key, entry.Value = SnapshotBatchEnd, []byte(c.Cursor), []byte(*cmp.Or(c.PreviousCursor, new("")))
 		}
 		return nil
 	}
@@ -174,6 +177,7 @@ func (c *changeLine) fillEntry(entry *Entry) (err error) {
 	if err != nil {
 		return err
 	}
+	entry.IsChange = c.Kind != ""
 	switch c.Kind {
 	case "delete":
 		if entry.Kind = Delete; len(c.AnyValue) > 0 || c.ValueBase64 != nil {

@@ -79,7 +79,7 @@ type Kind uint8
 const (
 	Put Kind = iota
 	Delete
-	// BatchEnd is a cursor line. SnapshotBatchEnd is one whose batch began a new snapshot of Shard.
+	// BatchEnd is a cursor line. SnapshotBatchEnd is one of follow whose batch began a new snapshot of Shard.
 	// Its Key is the cursor, and its Value the previous cursor.
 	BatchEnd
 	SnapshotBatchEnd
@@ -97,6 +97,21 @@ type Entry struct {
 	Version uint64
 	// PredatesVersions marks a line with Shard and without "version", which follow printed up to format version 3.
 	PredatesVersions bool
+	// IsChange marks a Put or Delete with a "kind".
+	IsChange bool
+	// CursorLine is set for a BatchEnd or SnapshotBatchEnd.
+	CursorLine *CursorLine
+}
+
+// CursorLine ends a batch of follow or a page of diff.
+type CursorLine struct {
+	Cursor string
+	// PreviousCursor is nil if the line has none, as in a diff over HTTP.
+	PreviousCursor *string
+	// IsDone marks the last page of diff.
+	BeginsSnapshot, IsDone bool
+	// ShardCount is that of the source, or 0 if the line has none.
+	ShardCount uint32
 }
 
 // syntax splits and parses the records of one format.

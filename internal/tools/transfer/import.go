@@ -3,6 +3,7 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -33,10 +34,20 @@ type ImportOptions struct {
 	// IfAbsent leaves existing keys alone, including those that an earlier line wrote.
 	IfAbsent         bool
 	RecordsPerSecond uint
-	// StartLine skips the records that start before it.
+	// StartLine skips the records that start before it. The import fails with a *MissingLineError if the cluster has lost one of them.
 	StartLine int64
 	// OnProgress, if set, is called whenever NextLine advances. An error ends the import.
 	OnProgress func(ImportResult) error
+
+	// firstImportedLine, unless 0, is the first of the lines before StartLine that an earlier run is known to have written.
+	firstImportedLine      int64
+	areSkippedLinesChecked bool
+}
+
+func (o *ImportOptions) reportNotice(format string, arguments ...any) {
+	if o.OnNotice != nil {
+		o.OnNotice(fmt.Sprintf(format, arguments...))
+	}
 }
 
 // ImportResult counts the records before NextLine, all of which are acknowledged.
@@ -123,16 +134,23 @@ func Import(parent context.Context, store *client.Client, run *client.OperationR
 		defer close(issued)
 		writer.issueAgedGroups(ctx, readDone)
 	}()
-	err = ReadWrites(ctx, input, &options, func(entries []recordfile.Entry) error {
+	var snapshotTarget *client.Client // The caller has checked the snapshots of a file.
+	if options.IsStream {
+		snapshotTarget = store
+	}
+	skipped := newSkipChecker(store, &options)
+	err = ReadWrites(ctx, snapshotTarget, input, &options, func(entries []recordfile.Entry) error {
+		entries, err := skipped.takeSkippedEntries(ctx, entries)
 		writer.mutex.Lock()
 		defer writer.mutex.Unlock()
 		for index := 0; index < len(entries) && ctx.Err() == nil; index++ {
-			if entries[index].Line >= options.StartLine {
-				writer.addEntry(ctx, &entries[index])
-			}
+			writer.addEntry(ctx, &entries[index])
 		}
-		return nil
+		return err
 	})
+	if err == nil {
+		err = skipped.judgeMismatches(ctx) // No line may have followed the skipped ones.
+	}
 	close(readDone)
 	collector.Wait()
 	return result, markPartialFailure(parent, cmp.Or(context.Cause(ctx), err), writer.mayHaveWritten.Load())

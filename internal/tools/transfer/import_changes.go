@@ -2,50 +2,183 @@ package transfer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
-// changeOrder refuses the output of follow that gives a wrong copy if its lines apply in order.
-type changeOrder struct {
-	highestVersions map[uint32]uint64
-	hasEndedBatch   map[uint32]bool
+// ErrInexactCopy is wrapped by the refusal of output of diff or follow. No --start-line cures it.
+var ErrInexactCopy = errors.New("the result would not be an exact copy")
+
+func newInexactCopyError(line int64, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %w", ErrInexactCopy, apierror.New(apierror.InvalidArgument, "line %d: %s", line, fmt.Sprintf(format, arguments...)))
 }
 
-func (o *changeOrder) checkEntry(entry *recordfile.Entry) error {
+// streamID names the changes of one shard of the source under one filter.
+type streamID struct {
+	shard  uint32
+	filter string
+}
+
+// changeStream is the state of a stream after its last cursor line.
+type changeStream struct {
+	cursor     client.CursorInfo
+	cursorLine int64
+	// isDiffOpen is true if that line is of diff, and lacks "done".
+	isDiffOpen bool
+	// surplus is nil unless the stream began with a snapshot, and the target has keys of it that the input has not named yet.
+	surplus *keySet
+}
+
+// changeChecker refuses the output of diff and follow that gives a wrong copy if its lines apply in order.
+// It sees every line, also those before ImportOptions.StartLine.
+type changeChecker struct {
+	options *ImportOptions
+	// target is nil if snapshots are not compared with the cluster.
+	target          *targetKeys
+	streams         map[streamID]*changeStream
+	highestVersions map[uint32]uint64
+	// batchHashes has the keys of the change lines since the last cursor line, if target is set.
+	batchHashes []uint64
+	// openDiffLine is the last change line of diff that no cursor line has followed, or 0.
+	openDiffLine int64
+}
+
+func (c *changeChecker) checkEntry(ctx context.Context, entry *recordfile.Entry) error {
+	if entry.CursorLine != nil {
+		defer func() { c.batchHashes, c.openDiffLine = c.batchHashes[:0], 0 }()
+		return c.checkCursorLine(ctx, entry)
+	}
+	if entry.IsChange && c.target != nil {
+		c.batchHashes = append(c.batchHashes, hashKey(entry.Key))
+	}
 	if entry.Shard == nil {
+		if entry.IsChange {
+			c.openDiffLine = entry.Line
+		}
 		return nil
 	}
-	shard := *entry.Shard
-	switch highest := o.highestVersions[shard]; {
-	case entry.Kind == recordfile.SnapshotBatchEnd && (o.hasEndedBatch[shard] || len(entry.Value) > 0):
-		return apierror.New(apierror.InvalidArgument, "line %d: a new snapshot of shard %d replaces its earlier keys, but does not say which of them to delete; "+
-			"import a whole snapshot into an empty prefix", entry.Line, shard)
-	case entry.Kind == recordfile.BatchEnd || entry.Kind == recordfile.SnapshotBatchEnd:
-		o.hasEndedBatch[shard] = true
-	case entry.Version > 0 && entry.Version < highest:
-		return apierror.New(apierror.InvalidArgument, "line %d: version %d of shard %d follows version %d, expected the oldest changes first",
-			entry.Line, entry.Version, shard, highest)
-	default:
-		o.highestVersions[shard] = max(highest, entry.Version)
+	highest := c.highestVersions[*entry.Shard]
+	if entry.Version > 0 && entry.Version < highest {
+		return newInexactCopyError(entry.Line, "version %d of shard %d follows version %d, expected the oldest changes first", entry.Version, *entry.Shard, highest)
+	}
+	c.highestVersions[*entry.Shard] = max(highest, entry.Version)
+	return nil
+}
+
+// parseCursor also takes the receipt that a group prints in place of a cursor.
+func parseCursor(text string) (client.CursorInfo, error) {
+	if receipt, err := wire.ParseReceipt(text); err == nil {
+		text = receipt.Cursor
+	}
+	return client.ParseCursor(client.Cursor(text))
+}
+
+func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.Entry) error {
+	line, isDiff := entry.CursorLine, entry.Shard == nil
+	cursor, err := parseCursor(line.Cursor)
+	if err != nil {
+		return newInexactCopyError(entry.Line, "%s", apierror.Convert(err).Message)
+	}
+	id := streamID{cursor.Shard, fmt.Sprintf("%q", cursor.Prefixes)}
+	stream, hasPrevious := c.streams[id], line.PreviousCursor != nil && *line.PreviousCursor != ""
+	switch {
+	case line.BeginsSnapshot && (stream != nil || hasPrevious):
+		return newInexactCopyError(entry.Line, "a new snapshot of shard %d replaces its earlier keys, but does not say which of them to delete; "+
+			"import a whole snapshot into an empty prefix", cursor.Shard)
+	case stream != nil && hasPrevious && !stream.isContinuedAt(*line.PreviousCursor, isDiff):
+		return newInexactCopyError(entry.Line, "the changes of shard %d do not start at its cursor on line %d, expected consecutive changes, the oldest first",
+			cursor.Shard, stream.cursorLine)
+	case stream == nil:
+		stream = &changeStream{}
+		c.streams[id] = stream
+	}
+	stream.cursor, stream.cursorLine, stream.isDiffOpen = cursor, entry.Line, isDiff && !line.IsDone
+	if line.BeginsSnapshot && c.target != nil {
+		if stream.surplus, err = c.target.readKeys(ctx, &cursor, line.ShardCount); err != nil {
+			return err
+		}
+	}
+	stream.removeFromSurplus(c.batchHashes)
+	// An earlier run of the same input may have written the keys of later lines. A pipe that never ends cannot wait for those.
+	if c.options.IsStream && entry.Line >= c.options.StartLine && !cursor.InSnapshot {
+		return stream.checkSurplus()
 	}
 	return nil
 }
 
-// ReadWrites is recordfile.Read for the puts and deletes of an import.
-func ReadWrites(ctx context.Context, input io.Reader, options *ImportOptions, handle func([]recordfile.Entry) error) error {
-	order := changeOrder{map[uint32]uint64{}, map[uint32]bool{}}
-	return recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
+// isContinuedAt reports whether the changes from previousText, a cursor or a bare root, apply to the copy after the stream's last line.
+func (s *changeStream) isContinuedAt(previousText string, isDiff bool) bool {
+	last := &s.cursor
+	previous, err := parseCursor(previousText)
+	if err != nil {
+		previous.Root, _ = tree.ParseHash(previousText) // Other text gives a zero hash, which no root has.
+	}
+	if previous.Root == last.Root && previous.TargetRoot == last.TargetRoot && string(previous.LastKey) == string(last.LastKey) {
+		return true
+	}
+	// A group repeats its unconfirmed batches, and a filtered follower prints no batch for a root without changes of its keys.
+	return !isDiff && (len(last.Prefixes) > 0 || previous.Position.Generation <= max(last.Position.Generation, last.TargetPosition.Generation))
+}
+
+func (s *changeStream) removeFromSurplus(keyHashes []uint64) {
+	if s.surplus != nil && s.surplus.removeAll(keyHashes) == 0 {
+		s.surplus = nil
+	}
+}
+
+func (s *changeStream) checkSurplus() error {
+	if s.surplus == nil {
+		return nil
+	}
+	return newInexactCopyError(s.cursorLine, "the cluster has %d keys that belong to the snapshot of shard %d, which lacks them and does not delete them; "+
+		"import a snapshot into an empty prefix, or pass --if-absent to merge it", s.surplus.remainingCount, s.cursor.Shard)
+}
+
+// checkEnd follows the last line. The output of follow may end anywhere.
+func (c *changeChecker) checkEnd() error {
+	const openDiffMessage = `the diff ends without its "done" line, so it has failed or the input is truncated`
+	if c.openDiffLine > 0 {
+		return newInexactCopyError(c.openDiffLine, openDiffMessage)
+	}
+	var first *changeStream
+	for _, stream := range c.streams {
+		stream.removeFromSurplus(c.batchHashes)
+		if (stream.isDiffOpen || stream.surplus != nil) && (first == nil || stream.cursorLine < first.cursorLine) {
+			first = stream
+		}
+	}
+	switch {
+	case first == nil:
+		return nil
+	case first.isDiffOpen:
+		return newInexactCopyError(first.cursorLine, openDiffMessage)
+	}
+	return first.checkSurplus()
+}
+
+// ReadWrites is recordfile.Read for the puts and deletes of an import. Unless store is nil, it also refuses a snapshot that
+// lacks a key which store has.
+func ReadWrites(ctx context.Context, store *client.Client, input io.Reader, options *ImportOptions, handle func([]recordfile.Entry) error) error {
+	checker := changeChecker{options: options, streams: map[streamID]*changeStream{}, highestVersions: map[uint32]uint64{}}
+	if store != nil && !options.IfAbsent {
+		checker.target = &targetKeys{store: store, onNotice: options.reportNotice, scans: map[string]map[uint32][]uint64{}}
+	}
+	err := recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
 		var refusal error
 		writes := entries[:0]
 		for index := 0; index < len(entries) && refusal == nil; index++ {
 			entry := &entries[index]
 			if entry.Kind == recordfile.Delete && options.IfAbsent {
 				refusal = apierror.New(apierror.InvalidArgument, "line %d is a delete, and --if-absent leaves existing keys alone", entry.Line)
-			} else if entry.Line >= options.StartLine {
-				refusal = order.checkEntry(entry)
+			} else {
+				refusal = checker.checkEntry(ctx, entry)
 			}
 			if refusal == nil && (entry.Kind == recordfile.Put || entry.Kind == recordfile.Delete) {
 				writes = append(writes, *entry)
@@ -56,4 +189,8 @@ func ReadWrites(ctx context.Context, input io.Reader, options *ImportOptions, ha
 		}
 		return refusal
 	})
+	if err != nil {
+		return err
+	}
+	return checker.checkEnd()
 }

@@ -89,14 +89,15 @@ func loadImportState(ctx context.Context, store *client.Client, path string, job
 
 // ResumedFile is the input of ResumeImport.
 type ResumedFile struct {
-	io.Reader
-	Path     string
-	Checksum uint64
+	// NewReader returns an independent reader from the start of the file.
+	NewReader func() io.Reader
+	Path      string
+	Checksum  uint64
 }
 
 // ResumeImport is Import for a run of the operation id, and needs options.OnNotice. It records its progress next to input.
 // It continues where an earlier call stopped, unless RemoveImportState was called, an undo has reverted a key of an earlier call,
-// or a shard was recovered.
+// or a shard was recovered. If the cluster lacks the effect of an earlier line for another reason, it continues at that line.
 func ResumeImport(ctx context.Context, store *client.Client, run *client.OperationRun, id client.OperationID, input ResumedFile,
 	options ImportOptions) (ImportResult, error) {
 	topology, err := store.GetTopology(ctx)
@@ -119,7 +120,7 @@ func ResumeImport(ctx context.Context, store *client.Client, run *client.Operati
 		return ImportResult{}, err
 	}
 	onProgress := options.OnProgress
-	options.StartLine = saved.Progress
+	options.firstImportedLine, options.StartLine = options.StartLine, saved.Progress
 	options.OnProgress = func(result ImportResult) error {
 		if time.Since(savedAt) >= saveInterval {
 			if err := saveProgress(result.NextLine); err != nil {
@@ -131,11 +132,35 @@ func ResumeImport(ctx context.Context, store *client.Client, run *client.Operati
 		}
 		return onProgress(result)
 	}
-	result, err := Import(ctx, store, run, input, options)
+	if options.firstImportedLine == options.StartLine {
+		options.firstImportedLine = 0
+	}
+	result, err := Import(ctx, store, run, input.NewReader(), options)
+	if restartLine := options.findRestartLine(err); restartLine > 0 {
+		options.reportNotice("returning to line %d: %v", restartLine, err)
+		options.StartLine, options.areSkippedLinesChecked = restartLine, true
+		if err := saveProgress(restartLine); err != nil {
+			return ImportResult{}, err
+		}
+		result, err = Import(ctx, store, run, input.NewReader(), options)
+	}
 	if err != nil {
 		return result, errors.Join(err, saveProgress(result.NextLine))
 	}
 	return result, nil
+}
+
+// findRestartLine returns the line from which a resumed import must write after its check of the skipped lines has ended with err, or 0.
+func (o *ImportOptions) findRestartLine(err error) int64 {
+	missing, isMissing := errors.AsType[*MissingLineError](err)
+	switch {
+	case o.firstImportedLine == 0:
+	case isMissing && missing.Line >= o.firstImportedLine:
+		return missing.Line
+	case errors.Is(err, errUnreadableSkippedLines):
+		return o.firstImportedLine
+	}
+	return 0
 }
 
 // RemoveImportState makes the next ResumeImport of the file at path start over. It removes only a state file.

@@ -34,7 +34,7 @@ func newLimiter(recordsPerSecond uint) *rate.Limiter {
 // markPartialFailure turns a transient failure of a bulk write, or the end of the caller's ctx, into outcome_unknown if
 // hasWritten, since the transient codes promise that nothing was applied.
 func markPartialFailure(ctx context.Context, err error, hasWritten bool) error {
-	isInterrupted := ctx.Err() != nil && errors.Is(err, context.Cause(ctx))
+	isInterrupted := ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) && !errors.Is(err, ErrRecovered)
 	if hasWritten && (isInterrupted || errors.Is(err, apierror.Unavailable) || errors.Is(err, apierror.Overloaded) || errors.Is(err, apierror.DiskFull)) {
 		return apierror.New(apierror.OutcomeUnknown, "the command may be partly applied: %v", err)
 	}

@@ -1,0 +1,182 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
+	"github.com/fourwinds-freight/rootdiff/tree"
+)
+
+const (
+	// maxMismatchBytes bounds the lines that wait for a later line with the same key. Beyond it they are judged without that.
+	maxMismatchBytes      = 64 << 20
+	mismatchOverheadBytes = 128
+)
+
+var errUnreadableSkippedLines = errors.New("the skipped lines cannot be compared with the cluster, because the credential lacks the read right")
+
+// MissingLineError is the result of an import that has written nothing, because the cluster lacks the effect of Line,
+// which precedes ImportOptions.StartLine.
+type MissingLineError struct {
+	Line int64
+	Key  string
+}
+
+func (e *MissingLineError) Error() string {
+	return fmt.Sprintf("the cluster lacks the effect of line %d on key %.100q, as after an undo, a deletion or a recovery", e.Line, e.Key)
+}
+
+// keyState is a key's value hash, or zero if it is absent.
+type keyState = tree.Hash
+
+// mismatch is the last skipped line of a key, whose state in the cluster differs from expected.
+type mismatch struct {
+	line     int64
+	key      string
+	expected keyState
+}
+
+// skipChecker proves that the cluster still has the effect of the lines before ImportOptions.StartLine. It compares them
+// with the present values, and consults the history of each key that differs.
+type skipChecker struct {
+	store   *client.Client
+	options *ImportOptions
+	// mismatches is nil if the cluster cannot be read.
+	mismatches    map[string]mismatch
+	mismatchBytes int
+}
+
+func newSkipChecker(store *client.Client, options *ImportOptions) *skipChecker {
+	return &skipChecker{store: store, options: options, mismatches: map[string]mismatch{}}
+}
+
+// takeSkippedEntries returns the entries from StartLine on. It returns none before every earlier line has passed.
+func (c *skipChecker) takeSkippedEntries(ctx context.Context, entries []recordfile.Entry) ([]recordfile.Entry, error) {
+	skippedCount, _ := slices.BinarySearchFunc(entries, c.options.StartLine, func(entry recordfile.Entry, line int64) int { return cmp.Compare(entry.Line, line) })
+	var err error
+	if c.mismatches != nil && skippedCount > 0 && !c.options.areSkippedLinesChecked {
+		err = c.compareEntries(ctx, entries[:skippedCount])
+	}
+	if err == nil && (skippedCount < len(entries) || c.mismatchBytes > maxMismatchBytes) {
+		err = c.judgeMismatches(ctx)
+	}
+	if errors.Is(err, client.ErrPermissionDenied) {
+		if c.options.firstImportedLine > 0 {
+			return nil, errUnreadableSkippedLines
+		}
+		c.options.reportNotice("%v", errUnreadableSkippedLines)
+		c.mismatches, c.mismatchBytes, err = nil, 0, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries[skippedCount:], nil
+}
+
+func (c *skipChecker) compareEntries(ctx context.Context, entries []recordfile.Entry) error {
+	keys, isInEffect := make([][]byte, len(entries)), make([]bool, len(entries))
+	for index := range entries {
+		keys[index] = entries[index].Key
+	}
+	err := c.store.GetEach(ctx, keys, func(index int, record client.OptionalRecord) error {
+		if entry := &entries[index]; entry.Kind == recordfile.Delete {
+			isInEffect[index] = !record.Found
+		} else {
+			isInEffect[index] = record.Found && (c.options.IfAbsent || bytes.Equal(record.Value, entry.Value))
+		}
+		return nil
+	})
+	for index := 0; index < len(entries) && err == nil; index++ {
+		entry := &entries[index]
+		if _, found := c.mismatches[string(entry.Key)]; found && c.options.IfAbsent {
+			continue // The first line of the key has won.
+		} else if found {
+			delete(c.mismatches, string(entry.Key))
+			c.mismatchBytes -= len(entry.Key) + mismatchOverheadBytes
+		}
+		if isInEffect[index] {
+			continue
+		}
+		added := mismatch{line: entry.Line, key: string(entry.Key)}
+		if entry.Kind == recordfile.Put {
+			added.expected = tree.HashValue(entry.Value)
+		}
+		c.mismatches[added.key], c.mismatchBytes = added, c.mismatchBytes+len(added.key)+mismatchOverheadBytes
+	}
+	return err
+}
+
+// judgeMismatches returns a *MissingLineError for the first line whose effect is missing, or else forgets them all.
+func (c *skipChecker) judgeMismatches(ctx context.Context) error {
+	if len(c.mismatches) == 0 {
+		return nil
+	}
+	topology, err := c.store.GetTopology(ctx)
+	if err != nil {
+		return err
+	}
+	sorted := slices.SortedFunc(maps.Values(c.mismatches), func(a, b mismatch) int { return cmp.Compare(a.line, b.line) })
+	for chunk := range slices.Chunk(sorted, maxConcurrentShards) {
+		isMissing := make([]bool, len(chunk))
+		err := visitConcurrently(ctx, chunk, len(chunk), func(ctx context.Context, index int, line mismatch) (err error) {
+			recoveryGeneration := topology.RecoveryGenerations[keyspace.LocateKey([]byte(line.key), topology.ShardCount)]
+			isMissing[index], err = c.isEffectMissing(ctx, line, recoveryGeneration)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if index := slices.Index(isMissing, true); index >= 0 {
+			return &MissingLineError{chunk[index].line, chunk[index].key}
+		}
+	}
+	clear(c.mismatches)
+	c.mismatchBytes = 0
+	return nil
+}
+
+// isEffectMissing is false if a later write or an expiry has replaced the effect of line, as it could have during an uninterrupted
+// import. A deletion, and a return to a state from before the line, remove the effect.
+func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recoveryGeneration uint64) (bool, error) {
+	// firstIndexes has the index at which the key first had each state. Index 0 is its absence before the first version.
+	firstIndexes, effectIndex := map[keyState]int{{}: 0}, -1
+	if line.expected == (keyState{}) && recoveryGeneration == 0 {
+		effectIndex = 0
+	}
+	var current keyState
+	var isExpired bool
+	index := 0
+	for version, err := range c.store.History(ctx, []byte(line.key), time.Time{}) {
+		if err != nil {
+			return false, err
+		}
+		index, current, isExpired = index+1, keyState{}, version.IsExpired
+		if version.Kind != client.ChangeDelete {
+			current = tree.HashValue(version.Value)
+		}
+		if _, found := firstIndexes[current]; !found {
+			firstIndexes[current] = index
+		}
+		// An equal version from before a recovery may be that of an earlier import, while that of the line is lost.
+		if current == line.expected && version.Position.Generation >= recoveryGeneration {
+			effectIndex = index
+		}
+	}
+	switch {
+	case effectIndex < 0:
+		// Without a recovery, a line that has left no trace is one that the user's --start-line excludes.
+		return recoveryGeneration > 0 || c.options.firstImportedLine > 0 && line.line >= c.options.firstImportedLine, nil
+	case current == line.expected || isExpired:
+		return false, nil
+	}
+	return current == keyState{} || firstIndexes[current] < effectIndex, nil
+}
