@@ -115,6 +115,9 @@ func (c *operationCall) parseRun(isStep bool) error {
 			c.ID, message.RunId, message.Sequence, message.DryRun)
 	}
 	c.RunID, c.Sequence, c.FenceIndex = message.RunId, message.Sequence, message.FenceIndex
+	if c.ID == wire.RestoreStartID || c.ID == wire.RestoreEndID {
+		return c.principal.CheckFilter(auth.Write, nil)
+	}
 	return c.principal.CheckRight(auth.Write)
 }
 

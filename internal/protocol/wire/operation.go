@@ -43,3 +43,10 @@ func (id *OperationID) UnmarshalText(text []byte) error {
 	*id = OperationID(data)
 	return nil
 }
+
+// A restore begins the first of these operations on every shard before its writes, and the second after them. They have no
+// steps. Their records last for the retention period, which is as long as a time up to the restore could be read.
+var (
+	RestoreStartID = OperationID{15: 1}
+	RestoreEndID   = OperationID{15: 2}
+)

@@ -148,6 +148,20 @@ func (t *Table) GetStatus(id ID) Status {
 	return Status{FenceIndex: t.fenceIndex}
 }
 
+// GetRestoreEnd returns the shard clock at the end of the last restore. It is math.MaxUint64 while that is incomplete.
+func (t *Table) GetRestoreEnd() (clockMs uint64, isRestored bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	start, end := t.records[wire.RestoreStartID], t.records[wire.RestoreEndID]
+	switch {
+	case start != nil && (end == nil || start.usedMs > end.usedMs):
+		return math.MaxUint64, true
+	case end != nil:
+		return end.usedMs, true
+	}
+	return 0, false
+}
+
 // FindOutcome answers a command that no later state of the table would execute: a repetition, or one that is fenced or whose run has ended.
 func (t *Table) FindOutcome(header *Header) (outcome Outcome, isFound bool) {
 	t.mutex.Lock()

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -78,7 +79,7 @@ func (r *Replica) awaitTime(ctx context.Context, at time.Time) (applied *applied
 }
 
 // ResolveTime returns the root that has exactly the writes with a time before unixSeconds. It returns resnapshot if that
-// is before the retention period or the shard's first mark, and invalid_argument if it is in the future.
+// is before the retention period, the shard's first mark or the end of a restore, and invalid_argument if it is in the future.
 func (r *Replica) ResolveTime(ctx context.Context, unixSeconds int64) (wire.Root, error) {
 	const maxUnixSeconds = 253_402_300_799 // The end of the year 9999.
 	at := time.Unix(min(max(unixSeconds, 1), maxUnixSeconds), 0)
@@ -91,7 +92,12 @@ func (r *Replica) ResolveTime(ctx context.Context, unixSeconds int64) (wire.Root
 	// The horizon of an idle shard stands still. The test of the age gives all shards the same limit.
 	policy := r.GetRetention()
 	isExpired := !policy.ConfirmedAt.IsZero() && present.Sub(at) > getExpiryAge(policy.Period, time.Now(), policy)
+	restoreEndMs, isRestored := r.operations.GetRestoreEnd()
 	switch {
+	case isRestored && restoreEndMs == math.MaxUint64:
+		return wire.Root{}, r.newExpiredError(ctx, `the cluster has no past until its restore has ended; if "rootdiff backup restore" was interrupted, run it again`)
+	case isRestored && stampMs <= restoreEndMs:
+		return wire.Root{}, r.newExpiredError(ctx, "time %s is before the end of the cluster's restore from a backup", formatTime(at))
 	case isExpired || errors.Is(err, history.ErrRootNotRetained):
 		return wire.Root{}, r.newExpiredError(ctx, "time %s is before the retention period of %s", formatTime(at), policy.Period)
 	case err == nil && !isDated && root.Generation > 0:

@@ -9,6 +9,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
 
@@ -56,7 +57,13 @@ func Restore(ctx context.Context, store *client.Client, url string, options Read
 			return nil, fmt.Errorf("record the shard counts of the backup: %w", err)
 		}
 	}
-	if err := links.writeRecords(ctx, store, onProgress); err != nil {
+	if _, err := store.BeginOperation(ctx, client.OperationOptions{ID: wire.RestoreStartID}); err != nil {
+		return nil, fmt.Errorf("record the start of the restore: %w", err)
+	}
+	if err = links.writeRecords(ctx, store, onProgress); err == nil {
+		_, err = store.BeginOperation(ctx, client.OperationOptions{ID: wire.RestoreEndID})
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w; the restore is incomplete, run it again", err)
 	}
 	onProgress.report("checking", 0, 0)
