@@ -94,7 +94,11 @@ func (c *cluster) callShards(ctx context.Context, method batchedMethod, requests
 	}
 	responses, errs := make([]*rootdiffv1.OperationResponse, c.shardCount), make([]error, c.shardCount)
 	batchSize := max(min(wire.MaxStepBytes/(proto.Size(requests[0])+1), wire.MaxOperationBatchRequests), 1)
-	group, ctx := errgroup.WithContext(ctx)
+	// A failure does not cancel the steps of other shards, whose outcomes would then be unknown.
+	group := &errgroup.Group{}
+	if !changesKeys {
+		group, ctx = errgroup.WithContext(ctx)
+	}
 	singleCalls := make(chan struct{}, maxConcurrentShardCalls)
 	for nodeID, nodeRequests := range requestsByNode {
 		for batch := range slices.Chunk(nodeRequests, batchSize) {

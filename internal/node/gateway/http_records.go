@@ -48,6 +48,9 @@ func (g *Gateway) serveGet(e *httpCall) error {
 		return errProofAtTime
 	}
 	if withProof {
+		if err := e.refuseOtherConditionHeaders(`a read with a proof takes no condition, so compare its "value_hash"`); err != nil {
+			return err
+		}
 		record, err := g.getProvenRecord(e.request.Context(), e.account, key)
 		if err == nil {
 			e.writeJSON(http.StatusOK, jsonform.AppendProvenRecord(nil, key, &record))

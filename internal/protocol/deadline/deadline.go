@@ -66,8 +66,7 @@ func Evaluate(value []byte, field string, now time.Time) (Status, time.Time) {
 func parseTime(text []byte) (_ time.Time, isTime bool) {
 	if len(text) > 0 && text[0] == '"' {
 		text = unquote(text)
-		var at time.Time
-		if at.UnmarshalText(text) == nil {
+		if at, isValid := wire.ParseRFC3339(text); isValid {
 			return at, true
 		}
 	}
