@@ -48,6 +48,8 @@ func TestImportRefusesDiffsThatGiveAWrongCopy(t *testing.T) {
 	require.Zero(t, target.countKeys(""))
 	target.runCommand("import", target.writeFile("changes.jsonl", snapshot+deletion+addition))
 	require.Equal(t, bulkKeyCount, target.countKeys(""))
+	target.withStdin(`{"kind":"delete","key":"bulk/000"}` + "\n" + `{"done":true}` + "\n").runCommand("import")
+	require.Equal(t, bulkKeyCount-1, target.countKeys(""))
 }
 
 func TestImportRefusesADiffThatEndsBetweenPages(t *testing.T) {

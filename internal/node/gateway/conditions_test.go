@@ -29,6 +29,10 @@ func testMalformedConditionsWriteNothing(t *testing.T, f *fixture) {
 	sendBatch(`"if_present": true`, "If-Unmodified-Since", "Fri, 01 Jan 2021 00:00:00 GMT").requireError(400, "invalid_argument")
 	sendBatch(`"if_present": true`, "If-Match", etag).requireError(400, "invalid_argument")
 
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		f.send("GET /v1/kv/"+key+"?proof=true", "", name, etag).requireError(400, "invalid_argument")
+	}
+
 	for _, method := range []string{"PUT", "DELETE"} {
 		line := method + " /v1/kv/" + key
 		for _, header := range [][2]string{

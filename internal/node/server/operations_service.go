@@ -115,7 +115,7 @@ func (c *operationCall) parseRun(isStep bool) error {
 			c.ID, message.RunId, message.Sequence, message.DryRun)
 	}
 	c.RunID, c.Sequence, c.FenceIndex = message.RunId, message.Sequence, message.FenceIndex
-	if c.ID == wire.RestoreStartID || c.ID == wire.RestoreEndID {
+	if c.ID.IsReserved() {
 		return c.principal.CheckFilter(auth.Write, nil)
 	}
 	return c.principal.CheckRight(auth.Write)

@@ -44,9 +44,16 @@ func (id *OperationID) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A restore begins the first of these operations on every shard before its writes, and the second after them. They have no
-// steps. Their records last for the retention period, which is as long as a time up to the restore could be read.
+// These operations have no steps. Their records date an event for the retention period, which is as long as an earlier time could be read.
 var (
+	// A restore begins RestoreStartID on every shard before its writes, and RestoreEndID after them.
 	RestoreStartID = OperationID{15: 1}
 	RestoreEndID   = OperationID{15: 2}
+	// UpgradeID is recorded by a shard that has data of FormatVersion4, which did not record a restore.
+	UpgradeID = OperationID{15: 3}
 )
+
+// IsReserved reports whether id is one of those, which affect the past of every key.
+func (id OperationID) IsReserved() bool {
+	return id == RestoreStartID || id == RestoreEndID || id == UpgradeID
+}

@@ -162,6 +162,15 @@ func (t *Table) GetRestoreEnd() (clockMs uint64, isRestored bool) {
 	return 0, false
 }
 
+// RecordUpgrade adds the record of wire.UpgradeID, unless the table is full.
+func (t *Table) RecordUpgrade(clockMs uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byteCount+recordBytes <= maxTableBytes {
+		t.recordCommand(&Header{ID: wire.UpgradeID}, Entry{ClockMs: clockMs}, Result{}, false)
+	}
+}
+
 // FindOutcome answers a command that no later state of the table would execute: a repetition, or one that is fenced or whose run has ended.
 func (t *Table) FindOutcome(header *Header) (outcome Outcome, isFound bool) {
 	t.mutex.Lock()

@@ -127,8 +127,12 @@ func (r *Replica) executeEntry(batch *entryBatch, entry *decodedEntry) error {
 		r.termStartIndex = entry.Index - 1
 	}
 	r.term, r.appliedIndex = entry.Term, entry.Index
+	isUpgrade := r.version == wire.FormatVersion4 && header.version > r.version
 	r.version = max(r.version, header.version)
 	r.advanceClock(header.clockMs)
+	if isUpgrade && r.position.Generation > 0 {
+		r.operations.RecordUpgrade(r.clockMs)
+	}
 	r.applyTime(header.markMs)
 	r.sessionCount.Store(int64(r.sessions.getCount()))
 	r.applyRetention(header)

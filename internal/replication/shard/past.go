@@ -100,11 +100,18 @@ func (r *Replica) ResolveTime(ctx context.Context, unixSeconds int64) (wire.Root
 		return wire.Root{}, r.newExpiredError(ctx, "time %s is before the end of the cluster's restore from a backup", formatTime(at))
 	case isExpired || errors.Is(err, history.ErrRootNotRetained):
 		return wire.Root{}, r.newExpiredError(ctx, "time %s is before the retention period of %s", formatTime(at), policy.Period)
+	case err == nil && root.Generation == 0 && r.mayHaveUnrecordedRestore(applied):
+		return wire.Root{}, r.newExpiredError(ctx, "time %s is before the shard's first write, which an earlier release may have restored from a backup", formatTime(at))
 	case err == nil && !isDated && root.Generation > 0:
 		return wire.Root{}, r.newExpiredError(ctx, "time %s is before %s, from which on the shard's history has times", formatTime(at),
 			formatTime(time.UnixMilli(int64(applied.marks[0].timeMs)+999)))
 	}
 	return root, r.convertHistoryError(err)
+}
+
+// mayHaveUnrecordedRestore reports whether the shard's first writes have format version 4, whose restores look like any other writes.
+func (r *Replica) mayHaveUnrecordedRestore(applied *appliedTime) bool {
+	return applied.version == wire.FormatVersion4 && r.store.GetCurrentRoot().Generation > 0 || r.operations.GetStatus(wire.UpgradeID).IsRecorded
 }
 
 // newExpiredError returns resnapshot if the replica is confirmed as current.

@@ -25,7 +25,7 @@ type timeJump struct{ fromMs, toMs uint64 }
 // decreases from one stamp to the next. A copy stays valid, because marks is only appended to and resliced.
 type timeline struct {
 	marks []timeMark
-	// lastJump is the latest jump above minTimeJumpMs since the time was last set back. The first mark is one.
+	// lastJump is the latest jump above minTimeJumpMs, less what the time was set back by since. The first mark is one.
 	lastJump timeJump
 }
 
@@ -55,11 +55,15 @@ func (l *timeline) getStampMs(timeMs uint64) (stampMs uint64, isDated bool) {
 	return stampMs, true
 }
 
-// addMark replaces all marks if mark sets the time back.
-func (l *timeline) addMark(mark timeMark) (isSetBack bool) {
+// addMark replaces all marks if mark sets the time back. entryVersion is the format version of the mark's entry.
+func (l *timeline) addMark(mark timeMark, entryVersion uint8) (isSetBack bool) {
 	previousMs := l.getTimeMs(mark.stampMs)
 	if isSetBack = mark.timeMs < previousMs; isSetBack {
+		jump, setBackMs := l.lastJump, previousMs-mark.timeMs
 		*l = timeline{}
+		if entryVersion >= wire.FormatVersion5 && jump.toMs > jump.fromMs+setBackMs+minTimeJumpMs {
+			l.lastJump = timeJump{jump.fromMs, jump.toMs - setBackMs}
+		}
 	} else if mark.timeMs-previousMs > minTimeJumpMs {
 		l.lastJump = timeJump{previousMs, mark.timeMs}
 	}
@@ -115,11 +119,12 @@ type appliedTime struct {
 	appliedAt time.Time
 	// position covers the writes before the entry.
 	position wire.Position
+	version  uint8
 }
 
 // applyTime follows advanceClock, and precedes the commands of an entry. markMs is 0 if the entry has no mark.
 func (r *Replica) applyTime(markMs uint64) {
-	if markMs > 0 && r.timeline.addMark(timeMark{r.clockMs, markMs}) {
+	if markMs > 0 && r.timeline.addMark(timeMark{r.clockMs, markMs}, r.version) {
 		r.manager.timeSetBackCount.Add(1)
 	}
 	if markMs > 0 || r.timeline.getTimeMs(r.clockMs)/1000 != r.appliedTime.Load().timeMs/1000 {
@@ -130,7 +135,7 @@ func (r *Replica) applyTime(markMs uint64) {
 
 // publishTime shows the applier's timeline to readers.
 func (r *Replica) publishTime() {
-	r.appliedTime.Store(&appliedTime{timeline: r.timeline, timeMs: r.timeline.getTimeMs(r.clockMs), appliedAt: time.Now(), position: r.position})
+	r.appliedTime.Store(&appliedTime{timeline: r.timeline, timeMs: r.timeline.getTimeMs(r.clockMs), appliedAt: time.Now(), position: r.position, version: r.version})
 }
 
 // GetTimeSetBackCount returns how often a replica of this node has applied an entry that set its shard's time back.

@@ -34,6 +34,9 @@ func (r *importedRecord) decodeValue() ([]byte, error) {
 	return r.GetValue()
 }
 
+// DoneLine ends changes that have no cursor lines, such as those of another program.
+const DoneLine = `{"done":true}`
+
 // changeLine is a line of the output of diff or follow, or a record.
 type changeLine struct {
 	importedRecord
@@ -150,8 +153,10 @@ func (s jsonLinesSyntax) parseChunk(chunk []byte, firstLine int64) ([]Entry, err
 		entry := Entry{Line: line}
 		var err error
 		if key, value, isPlain := plain.parseLine(text); isPlain && s.options.template == nil {
-			entry.Key, entry.Value = key, value
+			entry.Key, entry.Value, entry.IsChange = key, value, plain.hasKind
 			err = validateEntry(&entry)
+		} else if string(text) == DoneLine && s.options.template == nil {
+			entry.Kind, entry.CursorLine = BatchEnd, &CursorLine{IsDone: true}
 		} else {
 			err = decode(text, &entry)
 		}

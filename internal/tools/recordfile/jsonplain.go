@@ -14,16 +14,18 @@ type plainParser struct {
 	// decoded holds the keys and values of all lines so far.
 	decoded []byte
 	rest    []byte
+	// hasKind describes the last line.
+	hasKind bool
 }
 
 func (p *plainParser) parseLine(text []byte) (key, value []byte, ok bool) {
-	p.rest = text
+	p.rest, p.hasKind = text, false
 	if !p.skipTokens("{") {
 		return nil, nil, false
 	}
 	for _, kind := range [...]string{`"kind":"add",`, `"kind":"update",`} { // as diff prints it
 		if rest, found := bytes.CutPrefix(p.rest, []byte(kind)); found {
-			p.rest = rest
+			p.rest, p.hasKind = rest, true
 			break
 		}
 	}

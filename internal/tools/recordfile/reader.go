@@ -105,6 +105,7 @@ type Entry struct {
 
 // CursorLine ends a batch of follow or a page of diff.
 type CursorLine struct {
+	// Cursor is empty for DoneLine.
 	Cursor string
 	// PreviousCursor is nil if the line has none, as in a diff over HTTP.
 	PreviousCursor *string

@@ -82,6 +82,9 @@ func parseCursor(text string) (client.CursorInfo, error) {
 
 func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.Entry) error {
 	line, isDiff := entry.CursorLine, entry.Shard == nil
+	if line.Cursor == "" {
+		return nil
+	}
 	cursor, err := parseCursor(line.Cursor)
 	if err != nil {
 		return newInexactCopyError(entry.Line, "%s", apierror.Convert(err).Message)
@@ -145,7 +148,7 @@ func (s *changeStream) checkSurplus() error {
 func (c *changeChecker) checkEnd() error {
 	const openDiffMessage = `the diff ends without its "done" line, so it has failed or the input is truncated`
 	if c.openDiffLine > 0 {
-		return newInexactCopyError(c.openDiffLine, openDiffMessage)
+		return newInexactCopyError(c.openDiffLine, "%s; end changes from another program with the line %s", openDiffMessage, recordfile.DoneLine)
 	}
 	var first *changeStream
 	for _, stream := range c.streams {
