@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -39,7 +40,11 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 				}
 				request.LostNodeIds = append(request.LostNodeIds, id)
 			}
-			global.timeout = max(global.timeout, wait)
+			config, err := global.loadClientConfig()
+			if err != nil {
+				return err
+			}
+			request.Endpoints, global.timeout = config.Endpoints, max(global.timeout, wait)
 			if !request.IsDryRun {
 				if err := confirmRecovery(command, global, request); err != nil {
 					return err
@@ -75,8 +80,9 @@ func confirmRecovery(command *cobra.Command, global *globalFlags, request *rootd
 	if isForced, _ := command.Flags().GetBool("force"); isForced {
 		return nil
 	}
-	plan, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Recover,
-		&rootdiffv1.RecoverRequest{LostNodeIds: request.LostNodeIds, LostSite: request.LostSite, EmptiesLostShards: request.EmptiesLostShards, IsDryRun: true})
+	dryRun := proto.CloneOf(request)
+	dryRun.IsDryRun = true
+	plan, err := callAdmin(command.Context(), global, rootdiffv1.AdminClient.Recover, dryRun)
 	if err != nil {
 		return err
 	}

@@ -811,8 +811,10 @@ type RecoverRequest struct {
 	// The lost site had removed the surviving standby site, which was cut off. Standby-only groups may then have read lost writes, so
 	// the recovered shards refuse their stored cursors too.
 	WasStandbyRemoved bool `protobuf:"varint,5,opt,name=was_standby_removed,json=wasStandbyRemoved,proto3" json:"was_standby_removed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The gRPC addresses of further nodes to ask. They reveal the members that joined while the receiver was down.
+	Endpoints     []string `protobuf:"bytes,6,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -878,6 +880,13 @@ func (x *RecoverRequest) GetWasStandbyRemoved() bool {
 		return x.WasStandbyRemoved
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
 }
 
 // GroupRecovery describes a group that has no majority without the lost nodes.
@@ -3113,14 +3122,15 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x15switching_group_count\x18\x04 \x01(\rR\x13switchingGroupCount\x12$\n" +
 	"\x0eis_lag_unknown\x18\x05 \x01(\bR\fisLagUnknown\"'\n" +
 	"\x11SwitchOverRequest\x12\x12\n" +
-	"\x04site\x18\x01 \x01(\tR\x04site\"\xcf\x01\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"\xed\x01\n" +
 	"\x0eRecoverRequest\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\rR\vlostNodeIds\x12\x1c\n" +
 	"\n" +
 	"is_dry_run\x18\x02 \x01(\bR\bisDryRun\x12.\n" +
 	"\x13empties_lost_shards\x18\x03 \x01(\bR\x11emptiesLostShards\x12\x1b\n" +
 	"\tlost_site\x18\x04 \x01(\tR\blostSite\x12.\n" +
-	"\x13was_standby_removed\x18\x05 \x01(\bR\x11wasStandbyRemoved\"\x9e\x02\n" +
+	"\x13was_standby_removed\x18\x05 \x01(\bR\x11wasStandbyRemoved\x12\x1c\n" +
+	"\tendpoints\x18\x06 \x03(\tR\tendpoints\"\x9e\x02\n" +
 	"\rGroupRecovery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vis_metadata\x18\x02 \x01(\bR\n" +

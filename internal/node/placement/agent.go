@@ -66,11 +66,13 @@ type Agent struct {
 	rates              rateTracker
 	// lastContactAt is when the gossip loop last saw a metadata leader or got an answer, or nil.
 	lastContactAt atomic.Pointer[time.Time]
-	tokenLease    tokenLease
-	rateLimiter   *quota.Limiter
-	fairShare     *quota.FairShare
-	confirmation  stateConfirmation
-	fence         fenceState
+	// unknownPeerAddress is that of the last caller that was no member in this node's state, or nil; see stale_state.go.
+	unknownPeerAddress atomic.Pointer[string]
+	tokenLease         tokenLease
+	rateLimiter        *quota.Limiter
+	fairShare          *quota.FairShare
+	confirmation       stateConfirmation
+	fence              fenceState
 
 	// ScrubFiles reports to the writers of the files through these.
 	membershipDamaged     chan struct{}
@@ -147,6 +149,7 @@ func (a *Agent) Start(host *multiraft.Host) error {
 	a.startWorker(a.runApplyLoop)
 	a.startWorker(a.runSyncLoop)
 	a.startWorker(a.runGossipLoop)
+	a.startWorker(a.runMemberProbes)
 	a.startWorker(a.runRateReports)
 	a.startWorker(a.runActivityReports)
 	a.startWorker(a.runLostStandbyChecks)

@@ -3,10 +3,12 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
@@ -69,6 +71,12 @@ func mustSave(saved, state *peerpb.ClusterState, self uint32) bool {
 	if saved.GetVersion() <= foundingVersion || len(saved.Shards) != len(state.Shards) || state.Metadata.Version > saved.Version ||
 		state.Tokens.GetVersion() > saved.Version || !proto.Equal(saved.Config, state.Config) ||
 		saved.FormatVersion != state.FormatVersion {
+		return true
+	}
+	// A recovery continues from the newest copy that a survivor has saved.
+	if len(saved.Nodes) != len(state.Nodes) ||
+		!slices.EqualFunc(saved.ExpiryRules, state.ExpiryRules, func(a, b *rootdiffv1.ExpiryRule) bool { return proto.Equal(a, b) }) ||
+		!slices.EqualFunc(saved.Holds.GetRecords(), state.Holds.GetRecords(), func(a, b *peerpb.HoldRecord) bool { return a.Name == b.Name && a.LimitMs == b.LimitMs }) {
 		return true
 	}
 	for _, record := range selectNewer(state.Nodes, saved.Version) {

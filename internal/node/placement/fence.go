@@ -73,6 +73,7 @@ func (a *Agent) CheckRecoveryEpoch(epoch uint64, callerAddress string) error {
 	}
 	expected := a.getFence().GetEpoch()
 	if epoch == expected {
+		a.recordCaller(callerAddress)
 		return nil
 	}
 	if _, isRunning := a.fence.exchangeAddresses.LoadOrStore(callerAddress, true); !isRunning {

@@ -21,7 +21,7 @@ import (
 // Any survivor coordinates a recovery, without a metadata leader. It stores no plan: each step is valid only in the recovery's
 // epoch, and leaves a state from which a repetition continues in a later one.
 //
-//  1. It surveys all members, and refuses if a declared node answers.
+//  1. It surveys all members of the newest state that it finds, and refuses if a declared node answers; see stale_state.go.
 //  2. It fences the survivors; see fence.go. From here on the loss is irreversible.
 //  3. It surveys them again, and plans each group that can never commit again; see recovery_plan.go.
 //  4. It forces the metadata group if that is lost, and records the lost nodes and the plan in the metadata.
@@ -62,6 +62,8 @@ type recovery struct {
 	request *rootdiffv1.RecoverRequest
 	// replacedIDs has the declared nodes that have rejoined with an empty disk.
 	replacedIDs []uint32
+	// discoveredState is the result of fetchNewestState.
+	discoveredState *peerpb.ClusterState
 	// ownFence is nil before step 2.
 	ownFence *peerpb.RecoveryFence
 	// forced has the groups of steps 4 and 5.
@@ -91,6 +93,7 @@ func (r *recovery) run(ctx context.Context) (*rootdiffv1.RecoverResponse, error)
 func (r *recovery) surveyDeclaredNodes(ctx context.Context) (*survey, error) {
 	var s *survey
 	isBusy := func(id uint32) bool { return s.nodes[id].GetIsBusy() }
+	r.discoveredState = r.fetchNewestState(ctx)
 	for deadline := time.Now().Add(settleTimeout); ; {
 		s = r.surveyNodes(ctx)
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(s.nodes)), isBusy) || time.Now().After(deadline) || !wait.Sleep(ctx, surveyInterval) {
@@ -146,6 +149,9 @@ func (r *recovery) declareLostSite(state *peerpb.ClusterState) error {
 // surveyNodes asks every member that is not lost, also those that only another member knows.
 func (r *recovery) surveyNodes(ctx context.Context) *survey {
 	state, lostIDs := r.getState(), r.getFence().GetLostNodeIds()
+	if r.discoveredState.GetVersion() > state.Version {
+		state = r.discoveredState
+	}
 	nodes, isAsked := map[uint32]*peerpb.NodeInspection{}, map[uint32]bool{}
 	for {
 		askedState := state
@@ -258,6 +264,7 @@ func (r *recovery) fenceSurvivors(ctx context.Context, s *survey, plans []*group
 	if err := r.adoptFence(0, r.ownFence); err != nil {
 		return err
 	}
+	r.publishState(s.state) // The metadata leader may be a member that this node has not known.
 	answeringIDs := slices.DeleteFunc(s.listMemberIDs(), s.isSilent)
 	return callNodes(answeringIDs, func(id uint32) error { return r.exchangeFences(ctx, r.findAddress(s.state, id)) })
 }

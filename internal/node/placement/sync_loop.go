@@ -58,7 +58,7 @@ func (a *Agent) runSyncLoop() {
 	}
 }
 
-// rankParents ends with one other member and the --join nodes, for a node whose state is so old that all its
+// rankParents ends with one other member, the --join nodes and an unknown caller, for a node whose state is so old that all its
 // voters were replaced. Only the leader can register a new address or disk.
 func (s *syncLoop) rankParents() (ranking parentRanking) {
 	state, identity := s.getState(), s.identity.Load()
@@ -78,7 +78,7 @@ func (s *syncLoop) rankParents() (ranking parentRanking) {
 	for _, id := range slices.Concat([]uint32{s.getLeaderID(), s.namedLeaderID}, voterIDs, []uint32{member.Node.Id}) {
 		addAddress(s.ResolveAddress(id))
 	}
-	for _, address := range s.config.JoinAddresses {
+	for _, address := range s.listSeedAddresses() {
 		addAddress(address, true)
 	}
 	addAddress(s.config.GRPCAddress, len(ranking.addresses) == 0)
