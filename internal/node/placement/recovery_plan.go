@@ -120,11 +120,13 @@ func (s *survey) listBlockingUnprovenIDs(group multiraft.GroupID, sets *peerpb.V
 	return membership.ListNodes(slices.DeleteFunc(configuration.ListAllVoters(), func(id multiraft.ReplicaID) bool { return !isUnproven(id) }))
 }
 
-// hasReplacedDisk reports whether a node has answered without a replica that is a member of some group.
+// hasReplacedDisk reports whether a node has answered without a replica that is a member of some group. The placement stands in for
+// a configuration that no survivor has.
 func (s *survey) hasReplacedDisk(nodeID uint32) bool {
 	return !s.isSilent(nodeID) && slices.ContainsFunc(listGroups(s.state), func(record *peerpb.PlacementRecord) bool {
-		id := parseVoterSets(s.getConfiguration(record.Group)).FindReplica(nodeID)
-		return id != 0 && !s.hasReplica(record.Group, id)
+		configuration := s.getConfiguration(record.Group)
+		id := parseVoterSets(configuration).FindReplica(nodeID)
+		return id != 0 && !s.hasReplica(record.Group, id) || configuration == nil && isHostedOn(record, nodeID)
 	})
 }
 
@@ -166,7 +168,9 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 		}
 	}
 	nodeID, best := s.selectBestReplica(record)
-	if s.hasQuorum(group, configuration, false) {
+	// Damaged replicas vote, but none of them can lead.
+	isAllDamaged := best == nil && slices.ContainsFunc(slices.Collect(maps.Values(s.replicas[group])), (*peerpb.ReplicaInspection).GetIsDamaged)
+	if s.hasQuorum(group, configuration, false) && !isAllDamaged {
 		plan.isChanging = slices.ContainsFunc(best.GetPendingConfigurations(), func(pending *peerpb.VoterSets) bool {
 			return pending.Index > configuration.Index && !s.hasQuorum(group, pending, true)
 		})
@@ -197,15 +201,15 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 		plan.report.Problem = s.nodes[nodeID].ConfirmationProblem
 		return plan
 	default:
-		plan.report.Action, plan.report.LastEpoch, plan.report.LastGeneration = actionRestart, best.LastTerm, best.LastIndex
+		plan.report.Action, plan.report.LastEpoch, plan.report.LastGeneration = actionRestart, best.LastTerm, s.getLastUsableIndex(group, best)
 		plan.report.CurrentUnixMs = best.ConfirmedUnixMs
 	}
 	plan.report.NodeId = nodeID
 	plan.force = &peerpb.ForcedGroup{Group: group, NodeId: nodeID, ReplicaId: best.GetReplicaId(), ConfigurationIndex: configuration.GetIndex(), CommitIndex: best.GetCommitIndex(),
-		KeepsStandbyRoots: best != nil && s.hasIntactSite(record)}
+		LastIndex: plan.report.LastGeneration, KeepsStandbyRoots: best != nil && s.hasIntactSite(record)}
 	for _, replica := range s.replicas[group] {
 		// A standby replica that was being rebuilt may lack what its predecessor had stored.
-		plan.force.KeepsStandbyRoots = plan.force.KeepsStandbyRoots && replica.StandbyIndex <= best.LastIndex
+		plan.force.KeepsStandbyRoots = plan.force.KeepsStandbyRoots && replica.StandbyIndex <= plan.force.LastIndex
 		plan.highestTerm = max(plan.highestTerm, replica.Term)
 		plan.highestIndex = max(plan.highestIndex, replica.LastIndex, replica.AppliedIndex, replica.Configuration.Index)
 	}
@@ -227,12 +231,22 @@ func (s *survey) hasIntactSite(record *peerpb.PlacementRecord) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(hasEntries)), func(site string) bool { return hasEntries[site] && !hasLoss[site] })
 }
 
+// getLastUsableIndex omits the entries of replica that their leader, if that survives, has not committed. A retry may have been refused.
+func (s *survey) getLastUsableIndex(group multiraft.GroupID, replica *peerpb.ReplicaInspection) uint64 {
+	for _, other := range s.replicas[group] {
+		if other.OwnTerm != 0 && other.OwnTerm == replica.LastTerm {
+			return min(max(other.OwnCommitIndex, replica.CommitIndex), replica.LastIndex)
+		}
+	}
+	return replica.LastIndex
+}
+
 // selectBestReplica returns the undamaged replica with the most recent log, or nil.
 func (s *survey) selectBestReplica(record *peerpb.PlacementRecord) (nodeID uint32, best *peerpb.ReplicaInspection) {
 	var bestRank []uint64
 	for _, id := range slices.Sorted(maps.Keys(s.replicas[record.Group])) {
 		replica := s.replicas[record.Group][id]
-		rank := []uint64{replica.LastTerm, replica.LastIndex, 0, replica.AppliedIndex}
+		rank := []uint64{replica.LastTerm, s.getLastUsableIndex(record.Group, replica), 0, replica.AppliedIndex}
 		if !replica.LacksHistory {
 			rank[2] = 1
 		}

@@ -331,6 +331,8 @@ type ReplicaInspection struct {
 	ConfirmedUnixMs       int64                  `protobuf:"varint,13,opt,name=confirmed_unix_ms,json=confirmedUnixMs,proto3" json:"confirmed_unix_ms,omitempty"`
 	Term                  uint64                 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	StandbyIndex          uint64                 `protobuf:"varint,15,opt,name=standby_index,json=standbyIndex,proto3" json:"standby_index,omitempty"`
+	OwnTerm               uint64                 `protobuf:"varint,16,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
+	OwnCommitIndex        uint64                 `protobuf:"varint,17,opt,name=own_commit_index,json=ownCommitIndex,proto3" json:"own_commit_index,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -470,6 +472,20 @@ func (x *ReplicaInspection) GetStandbyIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaInspection) GetOwnTerm() uint64 {
+	if x != nil {
+		return x.OwnTerm
+	}
+	return 0
+}
+
+func (x *ReplicaInspection) GetOwnCommitIndex() uint64 {
+	if x != nil {
+		return x.OwnCommitIndex
+	}
+	return 0
+}
+
 // ForcedGroup is multiraft.ForceRequest, for the replica on node_id.
 type ForcedGroup struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -482,7 +498,8 @@ type ForcedGroup struct {
 	// The replica's commit index. Other replicas may differ from it after that.
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// True if the replica has every root that was stored in two sites.
-	KeepsStandbyRoots bool `protobuf:"varint,8,opt,name=keeps_standby_roots,json=keepsStandbyRoots,proto3" json:"keeps_standby_roots,omitempty"`
+	KeepsStandbyRoots bool   `protobuf:"varint,8,opt,name=keeps_standby_roots,json=keepsStandbyRoots,proto3" json:"keeps_standby_roots,omitempty"`
+	LastIndex         uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -573,6 +590,13 @@ func (x *ForcedGroup) GetKeepsStandbyRoots() bool {
 	return false
 }
 
+func (x *ForcedGroup) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type RecoveryAcknowledgement struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -639,7 +663,7 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xca\x04\n" +
+	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\x8f\x05\n" +
 	"\x11ReplicaInspection\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -660,7 +684,9 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\tis_leader\x18\f \x01(\bR\bisLeader\x12*\n" +
 	"\x11confirmed_unix_ms\x18\r \x01(\x03R\x0fconfirmedUnixMs\x12\x12\n" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12#\n" +
-	"\rstandby_index\x18\x0f \x01(\x04R\fstandbyIndex\"\x89\x02\n" +
+	"\rstandby_index\x18\x0f \x01(\x04R\fstandbyIndex\x12\x19\n" +
+	"\bown_term\x18\x10 \x01(\x04R\aownTerm\x12(\n" +
+	"\x10own_commit_index\x18\x11 \x01(\x04R\x0eownCommitIndex\"\xa8\x02\n" +
 	"\vForcedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1d\n" +
@@ -670,7 +696,9 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12/\n" +
 	"\x13configuration_index\x18\x06 \x01(\x04R\x12configurationIndex\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12.\n" +
-	"\x13keeps_standby_roots\x18\b \x01(\bR\x11keepsStandbyRoots\"\x19\n" +
+	"\x13keeps_standby_roots\x18\b \x01(\bR\x11keepsStandbyRoots\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\t \x01(\x04R\tlastIndex\"\x19\n" +
 	"\x17RecoveryAcknowledgementB@Z>github.com/fourwinds-freight/rootdiff/internal/protocol/peerpbb\x06proto3"
 
 var (

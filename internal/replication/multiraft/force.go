@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,11 @@ import (
 )
 
 // A group whose majority is gone for good is forced: one replica installs a snapshot on itself, in which it is the only member.
-// The snapshot has the state after the replica's whole log, at an entry beyond all that the lost replicas can have. The
+// The snapshot has the state after the replica's log, at an entry beyond all that the lost replicas can have. The
 // other replicas find themselves removed, so none keeps an entry that the forced one lacks.
+//
+// The lost leader may have acknowledged any entry beyond the replica's commit index, so those count. But a leader that survives knows
+// that it has acknowledged none after its own. A successor may have refused their retries, so the caller omits them.
 //
 // The caller must first ensure that no lost replica ever reaches a survivor again. One log batch changes the configuration, after
 // the machine has flushed. A crash before it leaves the group without a quorum, and the machine ahead of the log.
@@ -45,6 +49,8 @@ type Inspection struct {
 	IsUnproven bool
 	// StandbyIndex is the highest that a leader has reported as stored in two sites.
 	StandbyIndex uint64
+	// This replica led OwnTerm, and committed none of that term's entries after OwnCommitIndex. Both may be 0.
+	OwnTerm, OwnCommitIndex uint64
 	// ConfirmedAt is that of Status.
 	ConfirmedAt time.Time
 }
@@ -85,12 +91,22 @@ func (w *worker) inspectSlots() (inspections []Inspection) {
 			Configuration: r.configuration.export(), IsDamaged: r.damage != nil, IsUnproven: r.recovery.GetState() == recovery.Polling,
 			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt, StandbyIndex: r.group.standby.index.Load(),
 		}
+		ownCommit := r.getLastOwnCommit()
+		inspection.OwnTerm, inspection.OwnCommitIndex = ownCommit.term, ownCommit.index
 		for _, pending := range r.pendingConfigurations {
 			inspection.PendingConfigurations = append(inspection.PendingConfigurations, pending.export())
 		}
 		inspections = append(inspections, inspection)
 	}
 	return inspections
+}
+
+// getLastOwnCommit returns what lastOwnCommit would be if the leadership ended now. A leader accepts no proposal before its first commit.
+func (r *replica) getLastOwnCommit() entryID {
+	if l := r.leadership; l != nil && r.lastEntry.term == l.term && l.firstIndex <= r.commitIndex && r.commitIndex < r.lastEntry.index {
+		return entryID{l.term, r.commitIndex}
+	}
+	return r.lastOwnCommit
 }
 
 // ForceRequest selects the replica from which a group continues.
@@ -100,6 +116,8 @@ type ForceRequest struct {
 	Replica ReplicaID
 	// Term and Index are those of the snapshot.
 	Term, Index uint64
+	// LastIndex, unless it is 0, is the last uncommitted entry to apply.
+	LastIndex uint64
 	// ConfigurationIndex is that of the configuration which has lost its majority. A replica that knows a later one refuses.
 	ConfigurationIndex uint64
 }
@@ -141,7 +159,7 @@ func (w *worker) forceGroup(request ForceRequest, done func(error)) {
 		r.remove(false)
 		done(ErrBusy)
 	default:
-		r.force(entryID{request.Term, request.Index}, done)
+		r.force(entryID{request.Term, request.Index}, min(cmp.Or(request.LastIndex, r.lastEntry.index), r.lastEntry.index), done)
 	}
 }
 
@@ -155,7 +173,7 @@ func (w *worker) createEmptyReplica(slot *groupSlot) {
 	w.createReplica(slot, &configuration{Configuration: membership.Configuration{Members: voters, Voters: voters}}, func(*replica) {})
 }
 
-func (r *replica) force(entry entryID, done func(error)) {
+func (r *replica) force(entry entryID, lastIndex uint64, done func(error)) {
 	switch {
 	case r.damage != nil:
 		done(fmt.Errorf("%w: %w", ErrDamaged, r.damage))
@@ -170,7 +188,8 @@ func (r *replica) force(entry entryID, done func(error)) {
 		done(fmt.Errorf("expected an entry after term %d and index %d, actual %d and %d", r.term, max(r.lastEntry.index, r.machineIndex), entry.term, entry.index))
 		return
 	}
-	r.logger.Warn("continuing without the lost majority; the entries after the last are lost", "last_term", r.lastEntry.term, "last_index", r.lastEntry.index,
+	lastIndex = max(lastIndex, r.commitIndex)
+	r.logger.Warn("continuing without the lost majority; the entries after the last are lost", "last_term", r.lastEntry.term, "last_index", lastIndex,
 		"next_term", entry.term, "next_index", entry.index)
 	r.stopNode()
 	r.machineState = machineOpening
@@ -179,7 +198,6 @@ func (r *replica) force(entry entryID, done func(error)) {
 	r.closeMachine()
 	r.hasBegunRestore = true
 	r.saveRecord()
-	lastIndex := r.lastEntry.index
 	r.runWhenDurable(func() {
 		if r.isClosed {
 			done(ErrClosed)

@@ -71,6 +71,10 @@ func (r *replica) updateRaftState(ready *raft.Ready) {
 	if r.term == previousTerm && r.leader == previousLeader {
 		return
 	}
+	if ownCommit := r.getLastOwnCommit(); ownCommit != r.lastOwnCommit {
+		r.lastOwnCommit = ownCommit
+		r.saveRecord()
+	}
 	r.endLeadership()
 	if r.leader == r.id {
 		r.beginLeadership()

@@ -26,13 +26,16 @@ type replicaRecord struct {
 	// hasBegunRestore is durable before the first snapshot replaces the machine. From
 	// then on a crash can leave the machine ahead of the log.
 	hasBegunRestore bool
-	// recoveryRecord follows the replica's recovery.Machine. Its numbers come last, and are absent while all are 0.
+	// recoveryRecord follows the replica's recovery.Machine. Its numbers follow the configurations, and are absent while all are 0.
 	recoveryRecord recovery.Record[ReplicaID]
 	// configuration is the latest that is known to be committed. It may be ahead of the log.
 	configuration *configuration
 	// pendingConfigurations are the later ones in the log, in order. They are
 	// written atomically with their entries, so a restart need not scan the log.
 	pendingConfigurations []*configuration
+	// lastOwnCommit is the commit index at the end of the last leadership that left entries uncommitted, with its term; see force.go.
+	// It follows the recovery numbers, and is absent while it is zero.
+	lastOwnCommit entryID
 }
 
 // nodeRecord is the durable state of a host.
@@ -58,10 +61,14 @@ func (r *replicaRecord) encode() []byte {
 	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
 		encodeBool(r.hasBegunRestore), uint64(r.recoveryRecord.State), r.recoveryRecord.RequiredEntry.Term, r.recoveryRecord.RequiredEntry.Index)
 	buffer = appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
-	if r.recoveryRecord.Number == 0 && len(r.recoveryRecord.PeerNumbers) == 0 {
-		return buffer
+	hasOwnCommit := r.lastOwnCommit != entryID{}
+	if r.recoveryRecord.Number != 0 || len(r.recoveryRecord.PeerNumbers) > 0 || hasOwnCommit {
+		buffer = appendRecoveryNotices(wire.AppendUvarints(buffer, r.recoveryRecord.Number), r.recoveryRecord.PeerNumbers)
 	}
-	return appendRecoveryNotices(wire.AppendUvarints(buffer, r.recoveryRecord.Number), r.recoveryRecord.PeerNumbers)
+	if hasOwnCommit {
+		buffer = wire.AppendUvarints(buffer, r.lastOwnCommit.term, r.lastOwnCommit.index)
+	}
+	return buffer
 }
 
 func (r nodeRecord) encode() []byte {
@@ -84,6 +91,9 @@ func decodeReplicaRecord(data []byte) (replicaRecord, error) {
 	}
 	if decoder.Len() > 0 {
 		record.recoveryRecord.Number, record.recoveryRecord.PeerNumbers = decoder.ReadUvarint(), readRecoveryNotices(decoder)
+	}
+	if decoder.Len() > 0 {
+		record.lastOwnCommit = readEntryID(decoder)
 	}
 	if record.recoveryRecord.State > recovery.CatchingUp {
 		decoder.Fail()
