@@ -17,7 +17,8 @@ func init() { addCommand(newClusterCommand) }
 
 func newClusterCommand(global *globalFlags) *cobra.Command {
 	return addSubcommands(&cobra.Command{Use: "cluster", Short: "Create a cluster, change its settings or its primary site, and recover from a loss"},
-		newClusterInitCommand(global), newClusterSetCommand(global), newClusterSwitchoverCommand(global), newClusterRecoverCommand(global))
+		newClusterInitCommand(global), newClusterSetCommand(global), newClusterSwitchoverCommand(global), newClusterRecoverCommand(global),
+		newClusterConfirmMetadataCommand(global))
 }
 
 // readMilliseconds returns a duration flag, or 0 if it is unset and has no default.

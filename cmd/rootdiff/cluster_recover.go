@@ -12,6 +12,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
@@ -19,19 +20,20 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 	var lostNodes []string
 	var wait time.Duration
 	command := &cobra.Command{
-		Use:   "recover {--lost-nodes NODE,... | --lost-site SITE}",
+		Use:   "recover {--lost-nodes NODE,... | --lost-site SITE | --empty-lost-shards}",
 		Short: "Restart the groups whose majority is gone for good; this can lose acknowledged writes",
 		Long: "Remove nodes that are gone for good, and restart each shard, and the metadata group, that has lost its\n" +
 			"majority from its best surviving replica. Writes that only the lost nodes had are lost, and a consumer that\n" +
 			"has read them gets resnapshot. The lost disks can never join again. If the primary site is lost, the standby site\n" +
 			"takes its role.\n\n" +
 			"First stop the lost nodes or cut them off from all clients. The command needs no metadata leader. It is safe to\n" +
-			"repeat after any failure, and exits with code 4 if a group stays unavailable.",
+			"repeat after any failure, and exits with code 4 if a group stays unavailable. If it restarts the metadata group,\n" +
+			"tokens and expiry are suspended until \"rootdiff cluster confirm-metadata\".",
 		Example: "  rootdiff cluster recover --lost-nodes 2,5 --dry-run\n  rootdiff cluster recover --lost-nodes 2,5\n  rootdiff cluster recover --lost-site a --endpoints b1:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if len(lostNodes) == 0 && request.LostSite == "" {
-				return newUsageError("expected --lost-nodes or --lost-site")
+			if len(lostNodes) == 0 && request.LostSite == "" && !request.EmptiesLostShards {
+				return newUsageError("expected --lost-nodes, --lost-site or --empty-lost-shards")
 			}
 			for _, node := range lostNodes {
 				id, err := resolveNodeID(command.Context(), global, node)
@@ -91,6 +93,9 @@ func confirmRecovery(command *cobra.Command, global *globalFlags, request *rootd
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	if len(request.LostNodeIds)+len(plan.LostNodeIds) == 0 {
+		return confirmAction(command, "This cannot be undone: a group that restarts empty loses all its data.")
+	}
 	return confirmAction(command, "This cannot be undone: the disks of nodes %s can never join again, and the writes that only they have are lost.",
 		formatNodeIDs(slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.LostNodeIds, plan.LostNodeIds))))...))
 }
@@ -140,8 +145,9 @@ func printRecovery(output io.Writer, response *rootdiffv1.RecoverResponse, isPla
 		fmt.Fprintln(output, "No group was restarted. The lost disks are fenced.")
 	default:
 		fmt.Fprintf(output, "Restarted %d groups. Each has one copy until \"rootdiff status\" is healthy again.\n", restartedCount)
-		if response.Groups[0].IsMetadata {
-			fmt.Fprintln(output, `A consumer group with stored cursors may now be BLOCKED; see "rootdiff consumer list".`)
-		}
+	}
+	if response.IsMetadataUnconfirmed {
+		fmt.Fprintf(output, "Next step: %s.\n", wire.UnconfirmedMetadataNotice)
+		fmt.Fprintln(output, `A consumer group with stored cursors may be BLOCKED even then; see "rootdiff consumer list".`)
 	}
 }

@@ -41,6 +41,9 @@ func newTokenRevokeCommand(global *globalFlags) *cobra.Command {
 				return err
 			}
 			status, err = awaitRevocation(ctx, global, status, wait)
+			if errors.Is(err, apierror.ConditionFailed) {
+				return apierror.New(apierror.OutcomeUnknown, "a recovery of the metadata group may have lost the revocation of token %q; repeat this command", name)
+			}
 			if status.IsCertain && revokeError != nil {
 				return revokeError
 			}

@@ -214,10 +214,12 @@ func TestRecoverWhileANodeAndAMemberAreCutOff(t *testing.T) {
 		startMember(1)
 		waitForValue(1, "1")
 		l.cluster.GetNetwork().Heal()
-		for _, node := range l.replaceLostNodes().Nodes {
+		l.replaceLostNodes()
+		// A cluster is healthy without a node that has no replica, and the first call to that node only starts the exchange of fences.
+		time.Sleep(10 * time.Second)
+		for _, node := range l.cluster.WaitUntilHealthy().Nodes {
 			require.True(t, node.IsLive, "node %d", node.Id)
 		}
-		time.Sleep(10 * time.Second)
 	})
 }
 

@@ -3,13 +3,19 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
+	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/node/server"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 // The third node is down while three others join and replace its replicas. It returns after the loss of the first two, which are
@@ -63,6 +69,164 @@ func TestRecoverThroughAStaleNodeKeepsIntactQuorums(t *testing.T) {
 			require.Equal(t, "kept", string(record.Value))
 		}
 		require.Empty(t, l.requireRecovery().Groups)
-		require.Eventually(t, func() bool { return len(cluster.WaitUntilHealthy().Nodes) == 4 }, time.Minute, time.Second)
+		for index := staleIndex; index < len(cluster.ListNodes()); index++ {
+			require.True(t, cluster.IsRunning(index), "node%d", index+1)
+		}
+	})
+}
+
+// staleMetadataLoss is a cluster of three nodes, whose only survivor is down during the last administrative changes.
+type staleMetadataLoss struct{ *singleShardLoss }
+
+func (l staleMetadataLoss) callAdmin(index int, call func(context.Context, rootdiffv1.AdminClient) error) {
+	require.EventuallyWithT(l.t, func(t *assert.CollectT) { assert.NoError(t, l.callNode(index, call)) }, time.Minute, time.Second)
+}
+
+// recoverWithout loses change, which the first lost node serves.
+func (l staleMetadataLoss) recoverWithout(change func(context.Context, rootdiffv1.AdminClient) error) {
+	time.Sleep(2 * time.Second)
+	require.NoError(l.t, l.cluster.Terminate(l.survivors[0]))
+	time.Sleep(5 * time.Second)
+	require.NoError(l.t, l.callNode(l.lost[0], change))
+	l.killLostNodes()
+	require.NoError(l.t, l.cluster.Restart(l.survivors[0]))
+	time.Sleep(2 * time.Second)
+	require.True(l.t, l.requireRecovery().IsMetadataUnconfirmed)
+}
+
+func (l staleMetadataLoss) confirmMetadata() {
+	l.callAdmin(l.survivors[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+		_, err := admin.ConfirmMetadata(ctx, &rootdiffv1.ConfirmMetadataRequest{})
+		return err
+	})
+}
+
+func TestRecoveredExpiryRuleWaitsForTheConfirmation(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		l := staleMetadataLoss{newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1})}
+		l.callAdmin(l.lost[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			_, err := admin.AddExpiryRule(ctx, &rootdiffv1.AddExpiryRuleRequest{Rule: &rootdiffv1.ExpiryRule{Prefix: []byte(l.tag), Field: "at"}})
+			return err
+		})
+		l.putKey("a", fmt.Sprintf(`{"at":%d}`, time.Now().Unix()+20))
+		l.recoverWithout(func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			_, err := admin.RemoveExpiryRule(ctx, &rootdiffv1.RemoveExpiryRuleRequest{Prefix: []byte(l.tag)})
+			return err
+		})
+		time.Sleep(40 * time.Second)
+		_, err := l.store.Get(t.Context(), []byte(l.tag+"a"))
+		require.NoError(t, err)
+		l.confirmMetadata()
+		time.Sleep(10 * time.Second)
+		_, err = l.store.Get(t.Context(), []byte(l.tag+"a"))
+		require.ErrorIs(t, err, client.ErrNotFound, "the operator has kept the rule")
+	})
+}
+
+func TestRecoveredTokensWaitForTheConfirmation(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		l, secrets := staleMetadataLoss{newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1})}, map[string]string{}
+		for _, name := range []string{"leaked", "kept"} {
+			l.callAdmin(l.lost[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+				response, err := admin.CreateToken(ctx, &rootdiffv1.CreateTokenRequest{Name: name, Rights: []string{"read", "write"}})
+				secrets[name] = response.GetSecret()
+				return err
+			})
+		}
+		putKey := func(name string) error {
+			config := l.cluster.GetClientConfig()
+			config.Token, config.Endpoints = secrets[name], []string{l.cluster.ListNodes()[l.survivors[0]].GRPCAddress}
+			store, err := client.New(config)
+			require.NoError(t, err)
+			defer store.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err = store.Put(ctx, []byte("key"), nil)
+			return err
+		}
+		var tokensVersion uint64
+		revokeToken := func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			status, err := admin.RevokeToken(ctx, &rootdiffv1.RevokeTokenRequest{Name: "leaked"})
+			tokensVersion = status.GetTokensVersion()
+			return err
+		}
+		l.recoverWithout(revokeToken)
+		require.ErrorContains(t, putKey("leaked"), "confirm-metadata")
+		require.ErrorIs(t, l.callNode(l.survivors[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			_, err := admin.CheckRevocation(ctx, &rootdiffv1.CheckRevocationRequest{TokensVersion: tokensVersion})
+			return err
+		}), apierror.ConditionFailed)
+		l.callAdmin(l.survivors[0], revokeToken)
+		l.confirmMetadata()
+		require.NoError(t, putKey("kept"))
+		require.ErrorContains(t, putKey("leaked"), "unknown or revoked")
+	})
+}
+
+// The recovery loses a hold and every report of its consumer. The operator repeats the hold long after the retention.
+func TestRecoveryKeepsTheHistoryOfALostHold(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		l := staleMetadataLoss{newSingleShardLoss(t, Config{NodeCount: 3, ShardCount: 1, Retention: 30 * time.Second})}
+		cursor := l.putKey("a", "first")
+		l.recoverWithout(func(context.Context, rootdiffv1.AdminClient) error { return nil })
+		overwriteKey := func() {
+			for index := range 30 {
+				l.putKey("a", fmt.Sprint(index))
+				time.Sleep(3 * time.Second)
+			}
+		}
+		overwriteKey()
+		l.callAdmin(l.survivors[0], func(ctx context.Context, admin rootdiffv1.AdminClient) error {
+			_, err := admin.HoldConsumer(ctx, &rootdiffv1.HoldConsumerRequest{Name: "billing", LimitMs: uint64(time.Hour.Milliseconds())})
+			return err
+		})
+		l.confirmMetadata()
+		time.Sleep(10 * time.Second)
+		l.putKey("a", "later")
+		unheldCursor := l.putKey("a", "unheld")
+		overwriteKey()
+		l.requireDiff(cursor, map[string]string{"a": "29"})
+		_, err := l.readDiff(unheldCursor)
+		require.ErrorIs(t, err, client.ErrResnapshotRequired)
+	})
+}
+
+// The survivor has appended a put as the leader. Its successor refuses the retry, and is then lost.
+func TestRecoverAppliesNoRefusedWrite(t *testing.T) {
+	RunTest(t, Options{SeedCount: 2}, func(t *testing.T) {
+		cluster := StartCluster(t, Config{NodeCount: 3, ShardCount: 1})
+		l := newQuorumLoss(t, cluster, func(status *rootdiffv1.StatusResponse) []uint32 {
+			return slices.DeleteFunc(slices.Clone(status.Shards[0].NodeIds), func(id uint32) bool { return id == status.Shards[0].Leader })
+		})
+		putIfAbsent := func(store *client.Client, key, value string) error {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+			defer cancel()
+			_, err := store.Batch(ctx, []client.Operation{{Kind: client.OperationPut, Condition: client.ConditionAbsent, Key: []byte(key), Value: []byte(value)}})
+			return err
+		}
+		results, isCutOff := make(chan error), make(chan struct{})
+		writer := cluster.StartClientProcess(func(config client.Config) {
+			store, err := client.New(config)
+			require.NoError(t, err)
+			results <- putIfAbsent(store, "first", "kept")
+			<-isCutOff
+			results <- putIfAbsent(store, "owner", "refused")
+		})
+		require.NoError(t, <-results)
+		cluster.GetNetwork().Partition(l.lost, append([]int{writer.Party}, l.survivors...))
+		close(isCutOff)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, putIfAbsent(cluster.NewClient(), "owner", "rival"))
+		cluster.Kill(l.survivors[0])
+		cluster.GetNetwork().Heal()
+		require.ErrorIs(t, <-results, client.ErrConditionFailed)
+		l.killLostNodes()
+		require.NoError(t, cluster.Restart(l.survivors[0]))
+		time.Sleep(2 * time.Second)
+		l.requireRecovery()
+		_, err := cluster.NewClient().Get(t.Context(), []byte("owner"))
+		require.ErrorIs(t, err, client.ErrNotFound)
+		_, err = cluster.NewClient().Get(t.Context(), []byte("first"))
+		require.NoError(t, err)
 	})
 }

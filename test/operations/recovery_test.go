@@ -65,6 +65,9 @@ func TestLostQuorumRunbook(t *testing.T) {
 	assert.Contains(t, c.requireExitCode(exitUsage, "cluster", "recover", "--lost-nodes", lostNodes), "--force")
 	assert.Contains(t, c.requireExitCode(0, "cluster", "recover", "--lost-nodes", lostNodes, "--force"), "Restarted 3 groups")
 	assert.Contains(t, c.requireExitCode(0, "cluster", "recover", "--lost-nodes", lostNodes, "--force"), "No group was restarted")
+	assert.Contains(t, c.requireExitCode(0, "status"), "confirm-metadata")
+	c.requireExitCode(0, "cluster", "confirm-metadata", "--force")
+	assert.NotContains(t, c.requireExitCode(0, "status"), "confirm-metadata")
 
 	putKey("later", "written by the same client")
 	c.waitUntil(func(t *assert.CollectT) { assert.Equal(t, "kept", followed.Load()) })

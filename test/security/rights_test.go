@@ -179,6 +179,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Admin_SafeToStop_FullMethodName, &v1.SafeToStopRequest{NodeIds: []uint32{1}}, administrators},
 		{v1.Admin_ConfirmDisk_FullMethodName, &v1.ConfirmDiskRequest{NodeId: absentNodeID}, administrators},
 		{v1.Admin_Recover_FullMethodName, &v1.RecoverRequest{LostNodeIds: []uint32{absentNodeID}, IsDryRun: true}, administrators},
+		{v1.Admin_ConfirmMetadata_FullMethodName, &v1.ConfirmMetadataRequest{}, administrators},
 		{v1.Admin_SwitchOver_FullMethodName, &v1.SwitchOverRequest{Site: "default"}, administrators},
 		{v1.Admin_SetConfig_FullMethodName, &v1.SetConfigRequest{RepairGraceMs: 120_000}, administrators},
 		{v1.Admin_ListConsumers_FullMethodName, &v1.ListConsumersRequest{}, administrators},

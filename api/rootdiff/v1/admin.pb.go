@@ -999,8 +999,10 @@ type RecoverResponse struct {
 	// The other members that did not answer.
 	SilentNodeIds []uint32         `protobuf:"varint,2,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	Groups        []*GroupRecovery `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// This or an earlier recovery has restarted the metadata group, which waits for ConfirmMetadata.
+	IsMetadataUnconfirmed bool `protobuf:"varint,4,opt,name=is_metadata_unconfirmed,json=isMetadataUnconfirmed,proto3" json:"is_metadata_unconfirmed,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
@@ -1054,6 +1056,85 @@ func (x *RecoverResponse) GetGroups() []*GroupRecovery {
 	return nil
 }
 
+func (x *RecoverResponse) GetIsMetadataUnconfirmed() bool {
+	if x != nil {
+		return x.IsMetadataUnconfirmed
+	}
+	return false
+}
+
+type ConfirmMetadataRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmMetadataRequest) Reset() {
+	*x = ConfirmMetadataRequest{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmMetadataRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmMetadataRequest) ProtoMessage() {}
+
+func (x *ConfirmMetadataRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmMetadataRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmMetadataRequest) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type ConfirmMetadataResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmMetadataResponse) Reset() {
+	*x = ConfirmMetadataResponse{}
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmMetadataResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmMetadataResponse) ProtoMessage() {}
+
+func (x *ConfirmMetadataResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmMetadataResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmMetadataResponse) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// List every shard, and not only those that are moving or have problems.
@@ -1064,7 +1145,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1157,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[10]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1170,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StatusRequest) GetAllShards() bool {
@@ -1130,7 +1211,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1223,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[11]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1236,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusResponse) GetClusterId() string {
@@ -1271,7 +1352,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +1364,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[12]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +1377,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type ListNodesResponse struct {
@@ -1308,7 +1389,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1401,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[13]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1414,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListNodesResponse) GetNodes() []*NodeStatus {
@@ -1354,7 +1435,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1447,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[14]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1460,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DrainRequest) GetNodeId() uint32 {
@@ -1406,7 +1487,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1499,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[15]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1512,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainResponse) GetRemainingGroupCount() uint32 {
@@ -1452,7 +1533,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1464,7 +1545,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[16]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1558,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RemoveRequest) GetNodeId() uint32 {
@@ -1504,7 +1585,7 @@ type RemoveResponse struct {
 
 func (x *RemoveResponse) Reset() {
 	*x = RemoveResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1597,7 @@ func (x *RemoveResponse) String() string {
 func (*RemoveResponse) ProtoMessage() {}
 
 func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[17]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1610,7 @@ func (x *RemoveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveResponse.ProtoReflect.Descriptor instead.
 func (*RemoveResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RemoveResponse) GetRemainingGroupCount() uint32 {
@@ -1555,7 +1636,7 @@ type SafeToStopRequest struct {
 
 func (x *SafeToStopRequest) Reset() {
 	*x = SafeToStopRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1648,7 @@ func (x *SafeToStopRequest) String() string {
 func (*SafeToStopRequest) ProtoMessage() {}
 
 func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[18]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1580,7 +1661,7 @@ func (x *SafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*SafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SafeToStopRequest) GetNodeIds() []uint32 {
@@ -1600,7 +1681,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1693,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[19]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1706,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SafeToStopResponse) GetIsSafe() bool {
@@ -1653,7 +1734,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1746,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[20]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1759,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConfirmDiskRequest) GetNodeId() uint32 {
@@ -1703,7 +1784,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1796,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[21]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1809,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 type SetConfigRequest struct {
@@ -1744,7 +1825,7 @@ type SetConfigRequest struct {
 
 func (x *SetConfigRequest) Reset() {
 	*x = SetConfigRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1837,7 @@ func (x *SetConfigRequest) String() string {
 func (*SetConfigRequest) ProtoMessage() {}
 
 func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[22]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1850,7 @@ func (x *SetConfigRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetConfigRequest.ProtoReflect.Descriptor instead.
 func (*SetConfigRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetConfigRequest) GetRetentionMs() uint64 {
@@ -1801,7 +1882,7 @@ type ListConsumersRequest struct {
 
 func (x *ListConsumersRequest) Reset() {
 	*x = ListConsumersRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1894,7 @@ func (x *ListConsumersRequest) String() string {
 func (*ListConsumersRequest) ProtoMessage() {}
 
 func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[23]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1907,7 @@ func (x *ListConsumersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersRequest.ProtoReflect.Descriptor instead.
 func (*ListConsumersRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type ConsumerStatus struct {
@@ -1861,7 +1942,7 @@ type ConsumerStatus struct {
 
 func (x *ConsumerStatus) Reset() {
 	*x = ConsumerStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +1954,7 @@ func (x *ConsumerStatus) String() string {
 func (*ConsumerStatus) ProtoMessage() {}
 
 func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[24]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +1967,7 @@ func (x *ConsumerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumerStatus.ProtoReflect.Descriptor instead.
 func (*ConsumerStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ConsumerStatus) GetName() string {
@@ -2009,7 +2090,7 @@ type SlotStatus struct {
 
 func (x *SlotStatus) Reset() {
 	*x = SlotStatus{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2102,7 @@ func (x *SlotStatus) String() string {
 func (*SlotStatus) ProtoMessage() {}
 
 func (x *SlotStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[25]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2115,7 @@ func (x *SlotStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotStatus.ProtoReflect.Descriptor instead.
 func (*SlotStatus) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SlotStatus) GetId() string {
@@ -2081,7 +2162,7 @@ type ListConsumersResponse struct {
 
 func (x *ListConsumersResponse) Reset() {
 	*x = ListConsumersResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2174,7 @@ func (x *ListConsumersResponse) String() string {
 func (*ListConsumersResponse) ProtoMessage() {}
 
 func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[26]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2187,7 @@ func (x *ListConsumersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListConsumersResponse.ProtoReflect.Descriptor instead.
 func (*ListConsumersResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListConsumersResponse) GetConsumers() []*ConsumerStatus {
@@ -2127,7 +2208,7 @@ type HoldConsumerRequest struct {
 
 func (x *HoldConsumerRequest) Reset() {
 	*x = HoldConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2220,7 @@ func (x *HoldConsumerRequest) String() string {
 func (*HoldConsumerRequest) ProtoMessage() {}
 
 func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[27]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2233,7 @@ func (x *HoldConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerRequest.ProtoReflect.Descriptor instead.
 func (*HoldConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HoldConsumerRequest) GetName() string {
@@ -2178,7 +2259,7 @@ type HoldConsumerResponse struct {
 
 func (x *HoldConsumerResponse) Reset() {
 	*x = HoldConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2271,7 @@ func (x *HoldConsumerResponse) String() string {
 func (*HoldConsumerResponse) ProtoMessage() {}
 
 func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[28]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2284,7 @@ func (x *HoldConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldConsumerResponse.ProtoReflect.Descriptor instead.
 func (*HoldConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2222,7 +2303,7 @@ type ReleaseConsumerRequest struct {
 
 func (x *ReleaseConsumerRequest) Reset() {
 	*x = ReleaseConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2315,7 @@ func (x *ReleaseConsumerRequest) String() string {
 func (*ReleaseConsumerRequest) ProtoMessage() {}
 
 func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[29]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2328,7 @@ func (x *ReleaseConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReleaseConsumerRequest) GetName() string {
@@ -2265,7 +2346,7 @@ type ReleaseConsumerResponse struct {
 
 func (x *ReleaseConsumerResponse) Reset() {
 	*x = ReleaseConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2358,7 @@ func (x *ReleaseConsumerResponse) String() string {
 func (*ReleaseConsumerResponse) ProtoMessage() {}
 
 func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[30]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2371,7 @@ func (x *ReleaseConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConsumerResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type SeekConsumerRequest struct {
@@ -2308,7 +2389,7 @@ type SeekConsumerRequest struct {
 
 func (x *SeekConsumerRequest) Reset() {
 	*x = SeekConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2401,7 @@ func (x *SeekConsumerRequest) String() string {
 func (*SeekConsumerRequest) ProtoMessage() {}
 
 func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[31]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2414,7 @@ func (x *SeekConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerRequest.ProtoReflect.Descriptor instead.
 func (*SeekConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SeekConsumerRequest) GetName() string {
@@ -2373,7 +2454,7 @@ type SeekConsumerResponse struct {
 
 func (x *SeekConsumerResponse) Reset() {
 	*x = SeekConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2466,7 @@ func (x *SeekConsumerResponse) String() string {
 func (*SeekConsumerResponse) ProtoMessage() {}
 
 func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[32]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2479,7 @@ func (x *SeekConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekConsumerResponse.ProtoReflect.Descriptor instead.
 func (*SeekConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SeekConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2423,7 +2504,7 @@ type RemoveConsumerRequest struct {
 
 func (x *RemoveConsumerRequest) Reset() {
 	*x = RemoveConsumerRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2516,7 @@ func (x *RemoveConsumerRequest) String() string {
 func (*RemoveConsumerRequest) ProtoMessage() {}
 
 func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[33]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2529,7 @@ func (x *RemoveConsumerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveConsumerRequest) GetName() string {
@@ -2488,7 +2569,7 @@ type RemoveConsumerResponse struct {
 
 func (x *RemoveConsumerResponse) Reset() {
 	*x = RemoveConsumerResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +2581,7 @@ func (x *RemoveConsumerResponse) String() string {
 func (*RemoveConsumerResponse) ProtoMessage() {}
 
 func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[34]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +2594,7 @@ func (x *RemoveConsumerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveConsumerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveConsumerResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveConsumerResponse) GetConsumers() []*ConsumerStatus {
@@ -2542,7 +2623,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2635,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[35]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2648,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Token) GetName() string {
@@ -2631,7 +2712,7 @@ type SetTokenRequest struct {
 
 func (x *SetTokenRequest) Reset() {
 	*x = SetTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2724,7 @@ func (x *SetTokenRequest) String() string {
 func (*SetTokenRequest) ProtoMessage() {}
 
 func (x *SetTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[36]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2737,7 @@ func (x *SetTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTokenRequest.ProtoReflect.Descriptor instead.
 func (*SetTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetTokenRequest) GetName() string {
@@ -2692,7 +2773,7 @@ type CreateTokenRequest struct {
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2785,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[37]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2798,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CreateTokenRequest) GetName() string {
@@ -2761,7 +2842,7 @@ type CreateTokenResponse struct {
 
 func (x *CreateTokenResponse) Reset() {
 	*x = CreateTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2854,7 @@ func (x *CreateTokenResponse) String() string {
 func (*CreateTokenResponse) ProtoMessage() {}
 
 func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[38]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2867,7 @@ func (x *CreateTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenResponse.ProtoReflect.Descriptor instead.
 func (*CreateTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CreateTokenResponse) GetToken() *Token {
@@ -2818,7 +2899,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2830,7 +2911,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[39]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2843,7 +2924,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type ListTokensResponse struct {
@@ -2855,7 +2936,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2948,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[40]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2961,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -2899,7 +2980,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2911,7 +2992,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[41]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2924,7 +3005,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeTokenRequest) GetName() string {
@@ -2951,7 +3032,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3044,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[42]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3057,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RevokeTokenResponse) GetUnconfirmedNodeIds() []uint32 {
@@ -3017,7 +3098,7 @@ type CheckRevocationRequest struct {
 
 func (x *CheckRevocationRequest) Reset() {
 	*x = CheckRevocationRequest{}
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3029,7 +3110,7 @@ func (x *CheckRevocationRequest) String() string {
 func (*CheckRevocationRequest) ProtoMessage() {}
 
 func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[43]
+	mi := &file_api_rootdiff_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3123,7 @@ func (x *CheckRevocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRevocationRequest.ProtoReflect.Descriptor instead.
 func (*CheckRevocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_api_rootdiff_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CheckRevocationRequest) GetTokensVersion() uint64 {
@@ -3141,11 +3222,14 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"last_epoch\x18\x05 \x01(\x04R\tlastEpoch\x12'\n" +
 	"\x0flast_generation\x18\x06 \x01(\x04R\x0elastGeneration\x12&\n" +
 	"\x0fcurrent_unix_ms\x18\a \x01(\x03R\rcurrentUnixMs\x12\x18\n" +
-	"\aproblem\x18\b \x01(\tR\aproblem\"\x91\x01\n" +
+	"\aproblem\x18\b \x01(\tR\aproblem\"\xc9\x01\n" +
 	"\x0fRecoverResponse\x12\"\n" +
 	"\rlost_node_ids\x18\x01 \x03(\rR\vlostNodeIds\x12&\n" +
 	"\x0fsilent_node_ids\x18\x02 \x03(\rR\rsilentNodeIds\x122\n" +
-	"\x06groups\x18\x03 \x03(\v2\x1a.rootdiff.v1.GroupRecoveryR\x06groups\".\n" +
+	"\x06groups\x18\x03 \x03(\v2\x1a.rootdiff.v1.GroupRecoveryR\x06groups\x126\n" +
+	"\x17is_metadata_unconfirmed\x18\x04 \x01(\bR\x15isMetadataUnconfirmed\"\x18\n" +
+	"\x16ConfirmMetadataRequest\"\x19\n" +
+	"\x17ConfirmMetadataResponse\".\n" +
 	"\rStatusRequest\x12\x1d\n" +
 	"\n" +
 	"all_shards\x18\x01 \x01(\bR\tallShards\"\x9e\x05\n" +
@@ -3303,7 +3387,7 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\x1bRECOVERY_ACTION_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17RECOVERY_ACTION_RESTART\x10\x01\x12\x19\n" +
 	"\x15RECOVERY_ACTION_EMPTY\x10\x02\x12\x18\n" +
-	"\x14RECOVERY_ACTION_NONE\x10\x032\xa1\x0e\n" +
+	"\x14RECOVERY_ACTION_NONE\x10\x032\xff\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\x04Init\x12\x18.rootdiff.v1.InitRequest\x1a\x19.rootdiff.v1.InitResponse\x12A\n" +
 	"\x06Status\x12\x1a.rootdiff.v1.StatusRequest\x1a\x1b.rootdiff.v1.StatusResponse\x12J\n" +
@@ -3313,7 +3397,8 @@ const file_api_rootdiff_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SafeToStop\x12\x1e.rootdiff.v1.SafeToStopRequest\x1a\x1f.rootdiff.v1.SafeToStopResponse\x12P\n" +
 	"\vConfirmDisk\x12\x1f.rootdiff.v1.ConfirmDiskRequest\x1a .rootdiff.v1.ConfirmDiskResponse\x12D\n" +
-	"\aRecover\x12\x1b.rootdiff.v1.RecoverRequest\x1a\x1c.rootdiff.v1.RecoverResponse\x12H\n" +
+	"\aRecover\x12\x1b.rootdiff.v1.RecoverRequest\x1a\x1c.rootdiff.v1.RecoverResponse\x12\\\n" +
+	"\x0fConfirmMetadata\x12#.rootdiff.v1.ConfirmMetadataRequest\x1a$.rootdiff.v1.ConfirmMetadataResponse\x12H\n" +
 	"\n" +
 	"SwitchOver\x12\x1e.rootdiff.v1.SwitchOverRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12F\n" +
 	"\tSetConfig\x12\x1d.rootdiff.v1.SetConfigRequest\x1a\x1a.rootdiff.v1.ClusterConfig\x12V\n" +
@@ -3345,7 +3430,7 @@ func file_api_rootdiff_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_rootdiff_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_api_rootdiff_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(NodeState)(0),                   // 0: rootdiff.v1.NodeState
 	(RecoveryAction)(0),              // 1: rootdiff.v1.RecoveryAction
@@ -3359,47 +3444,49 @@ var file_api_rootdiff_v1_admin_proto_goTypes = []any{
 	(*RecoverRequest)(nil),           // 9: rootdiff.v1.RecoverRequest
 	(*GroupRecovery)(nil),            // 10: rootdiff.v1.GroupRecovery
 	(*RecoverResponse)(nil),          // 11: rootdiff.v1.RecoverResponse
-	(*StatusRequest)(nil),            // 12: rootdiff.v1.StatusRequest
-	(*StatusResponse)(nil),           // 13: rootdiff.v1.StatusResponse
-	(*ListNodesRequest)(nil),         // 14: rootdiff.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),        // 15: rootdiff.v1.ListNodesResponse
-	(*DrainRequest)(nil),             // 16: rootdiff.v1.DrainRequest
-	(*DrainResponse)(nil),            // 17: rootdiff.v1.DrainResponse
-	(*RemoveRequest)(nil),            // 18: rootdiff.v1.RemoveRequest
-	(*RemoveResponse)(nil),           // 19: rootdiff.v1.RemoveResponse
-	(*SafeToStopRequest)(nil),        // 20: rootdiff.v1.SafeToStopRequest
-	(*SafeToStopResponse)(nil),       // 21: rootdiff.v1.SafeToStopResponse
-	(*ConfirmDiskRequest)(nil),       // 22: rootdiff.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),      // 23: rootdiff.v1.ConfirmDiskResponse
-	(*SetConfigRequest)(nil),         // 24: rootdiff.v1.SetConfigRequest
-	(*ListConsumersRequest)(nil),     // 25: rootdiff.v1.ListConsumersRequest
-	(*ConsumerStatus)(nil),           // 26: rootdiff.v1.ConsumerStatus
-	(*SlotStatus)(nil),               // 27: rootdiff.v1.SlotStatus
-	(*ListConsumersResponse)(nil),    // 28: rootdiff.v1.ListConsumersResponse
-	(*HoldConsumerRequest)(nil),      // 29: rootdiff.v1.HoldConsumerRequest
-	(*HoldConsumerResponse)(nil),     // 30: rootdiff.v1.HoldConsumerResponse
-	(*ReleaseConsumerRequest)(nil),   // 31: rootdiff.v1.ReleaseConsumerRequest
-	(*ReleaseConsumerResponse)(nil),  // 32: rootdiff.v1.ReleaseConsumerResponse
-	(*SeekConsumerRequest)(nil),      // 33: rootdiff.v1.SeekConsumerRequest
-	(*SeekConsumerResponse)(nil),     // 34: rootdiff.v1.SeekConsumerResponse
-	(*RemoveConsumerRequest)(nil),    // 35: rootdiff.v1.RemoveConsumerRequest
-	(*RemoveConsumerResponse)(nil),   // 36: rootdiff.v1.RemoveConsumerResponse
-	(*Token)(nil),                    // 37: rootdiff.v1.Token
-	(*SetTokenRequest)(nil),          // 38: rootdiff.v1.SetTokenRequest
-	(*CreateTokenRequest)(nil),       // 39: rootdiff.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),      // 40: rootdiff.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),        // 41: rootdiff.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),       // 42: rootdiff.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),       // 43: rootdiff.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),      // 44: rootdiff.v1.RevokeTokenResponse
-	(*CheckRevocationRequest)(nil),   // 45: rootdiff.v1.CheckRevocationRequest
-	(*BlockingMember)(nil),           // 46: rootdiff.v1.BlockingMember
-	(*AddExpiryRuleRequest)(nil),     // 47: rootdiff.v1.AddExpiryRuleRequest
-	(*ListExpiryRulesRequest)(nil),   // 48: rootdiff.v1.ListExpiryRulesRequest
-	(*RemoveExpiryRuleRequest)(nil),  // 49: rootdiff.v1.RemoveExpiryRuleRequest
-	(*ExpiryRule)(nil),               // 50: rootdiff.v1.ExpiryRule
-	(*ListExpiryRulesResponse)(nil),  // 51: rootdiff.v1.ListExpiryRulesResponse
-	(*RemoveExpiryRuleResponse)(nil), // 52: rootdiff.v1.RemoveExpiryRuleResponse
+	(*ConfirmMetadataRequest)(nil),   // 12: rootdiff.v1.ConfirmMetadataRequest
+	(*ConfirmMetadataResponse)(nil),  // 13: rootdiff.v1.ConfirmMetadataResponse
+	(*StatusRequest)(nil),            // 14: rootdiff.v1.StatusRequest
+	(*StatusResponse)(nil),           // 15: rootdiff.v1.StatusResponse
+	(*ListNodesRequest)(nil),         // 16: rootdiff.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),        // 17: rootdiff.v1.ListNodesResponse
+	(*DrainRequest)(nil),             // 18: rootdiff.v1.DrainRequest
+	(*DrainResponse)(nil),            // 19: rootdiff.v1.DrainResponse
+	(*RemoveRequest)(nil),            // 20: rootdiff.v1.RemoveRequest
+	(*RemoveResponse)(nil),           // 21: rootdiff.v1.RemoveResponse
+	(*SafeToStopRequest)(nil),        // 22: rootdiff.v1.SafeToStopRequest
+	(*SafeToStopResponse)(nil),       // 23: rootdiff.v1.SafeToStopResponse
+	(*ConfirmDiskRequest)(nil),       // 24: rootdiff.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),      // 25: rootdiff.v1.ConfirmDiskResponse
+	(*SetConfigRequest)(nil),         // 26: rootdiff.v1.SetConfigRequest
+	(*ListConsumersRequest)(nil),     // 27: rootdiff.v1.ListConsumersRequest
+	(*ConsumerStatus)(nil),           // 28: rootdiff.v1.ConsumerStatus
+	(*SlotStatus)(nil),               // 29: rootdiff.v1.SlotStatus
+	(*ListConsumersResponse)(nil),    // 30: rootdiff.v1.ListConsumersResponse
+	(*HoldConsumerRequest)(nil),      // 31: rootdiff.v1.HoldConsumerRequest
+	(*HoldConsumerResponse)(nil),     // 32: rootdiff.v1.HoldConsumerResponse
+	(*ReleaseConsumerRequest)(nil),   // 33: rootdiff.v1.ReleaseConsumerRequest
+	(*ReleaseConsumerResponse)(nil),  // 34: rootdiff.v1.ReleaseConsumerResponse
+	(*SeekConsumerRequest)(nil),      // 35: rootdiff.v1.SeekConsumerRequest
+	(*SeekConsumerResponse)(nil),     // 36: rootdiff.v1.SeekConsumerResponse
+	(*RemoveConsumerRequest)(nil),    // 37: rootdiff.v1.RemoveConsumerRequest
+	(*RemoveConsumerResponse)(nil),   // 38: rootdiff.v1.RemoveConsumerResponse
+	(*Token)(nil),                    // 39: rootdiff.v1.Token
+	(*SetTokenRequest)(nil),          // 40: rootdiff.v1.SetTokenRequest
+	(*CreateTokenRequest)(nil),       // 41: rootdiff.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),      // 42: rootdiff.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),        // 43: rootdiff.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),       // 44: rootdiff.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),       // 45: rootdiff.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),      // 46: rootdiff.v1.RevokeTokenResponse
+	(*CheckRevocationRequest)(nil),   // 47: rootdiff.v1.CheckRevocationRequest
+	(*BlockingMember)(nil),           // 48: rootdiff.v1.BlockingMember
+	(*AddExpiryRuleRequest)(nil),     // 49: rootdiff.v1.AddExpiryRuleRequest
+	(*ListExpiryRulesRequest)(nil),   // 50: rootdiff.v1.ListExpiryRulesRequest
+	(*RemoveExpiryRuleRequest)(nil),  // 51: rootdiff.v1.RemoveExpiryRuleRequest
+	(*ExpiryRule)(nil),               // 52: rootdiff.v1.ExpiryRule
+	(*ListExpiryRulesResponse)(nil),  // 53: rootdiff.v1.ListExpiryRulesResponse
+	(*RemoveExpiryRuleResponse)(nil), // 54: rootdiff.v1.RemoveExpiryRuleResponse
 }
 var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	2,  // 0: rootdiff.v1.InitRequest.config:type_name -> rootdiff.v1.ClusterConfig
@@ -3413,62 +3500,64 @@ var file_api_rootdiff_v1_admin_proto_depIdxs = []int32{
 	6,  // 8: rootdiff.v1.StatusResponse.shards:type_name -> rootdiff.v1.GroupStatus
 	7,  // 9: rootdiff.v1.StatusResponse.standby:type_name -> rootdiff.v1.StandbyStatus
 	5,  // 10: rootdiff.v1.ListNodesResponse.nodes:type_name -> rootdiff.v1.NodeStatus
-	46, // 11: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
-	27, // 12: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
-	26, // 13: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	26, // 14: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	26, // 15: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	26, // 16: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
-	37, // 17: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
-	37, // 18: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
+	48, // 11: rootdiff.v1.ConsumerStatus.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	29, // 12: rootdiff.v1.ConsumerStatus.slots:type_name -> rootdiff.v1.SlotStatus
+	28, // 13: rootdiff.v1.ListConsumersResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	28, // 14: rootdiff.v1.HoldConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	28, // 15: rootdiff.v1.SeekConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	28, // 16: rootdiff.v1.RemoveConsumerResponse.consumers:type_name -> rootdiff.v1.ConsumerStatus
+	39, // 17: rootdiff.v1.CreateTokenResponse.token:type_name -> rootdiff.v1.Token
+	39, // 18: rootdiff.v1.ListTokensResponse.tokens:type_name -> rootdiff.v1.Token
 	3,  // 19: rootdiff.v1.Admin.Init:input_type -> rootdiff.v1.InitRequest
-	12, // 20: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
-	14, // 21: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
-	16, // 22: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
-	18, // 23: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
-	20, // 24: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
-	22, // 25: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
+	14, // 20: rootdiff.v1.Admin.Status:input_type -> rootdiff.v1.StatusRequest
+	16, // 21: rootdiff.v1.Admin.ListNodes:input_type -> rootdiff.v1.ListNodesRequest
+	18, // 22: rootdiff.v1.Admin.Drain:input_type -> rootdiff.v1.DrainRequest
+	20, // 23: rootdiff.v1.Admin.Remove:input_type -> rootdiff.v1.RemoveRequest
+	22, // 24: rootdiff.v1.Admin.SafeToStop:input_type -> rootdiff.v1.SafeToStopRequest
+	24, // 25: rootdiff.v1.Admin.ConfirmDisk:input_type -> rootdiff.v1.ConfirmDiskRequest
 	9,  // 26: rootdiff.v1.Admin.Recover:input_type -> rootdiff.v1.RecoverRequest
-	8,  // 27: rootdiff.v1.Admin.SwitchOver:input_type -> rootdiff.v1.SwitchOverRequest
-	24, // 28: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
-	25, // 29: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
-	35, // 30: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
-	29, // 31: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
-	31, // 32: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
-	33, // 33: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
-	47, // 34: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
-	48, // 35: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
-	49, // 36: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
-	39, // 37: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
-	38, // 38: rootdiff.v1.Admin.SetToken:input_type -> rootdiff.v1.SetTokenRequest
-	41, // 39: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
-	43, // 40: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
-	45, // 41: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
-	4,  // 42: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
-	13, // 43: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
-	15, // 44: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
-	17, // 45: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
-	19, // 46: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
-	21, // 47: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
-	23, // 48: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
-	11, // 49: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
-	2,  // 50: rootdiff.v1.Admin.SwitchOver:output_type -> rootdiff.v1.ClusterConfig
-	2,  // 51: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
-	28, // 52: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
-	36, // 53: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
-	30, // 54: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
-	32, // 55: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
-	34, // 56: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
-	50, // 57: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
-	51, // 58: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
-	52, // 59: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
-	40, // 60: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
-	37, // 61: rootdiff.v1.Admin.SetToken:output_type -> rootdiff.v1.Token
-	42, // 62: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
-	44, // 63: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
-	44, // 64: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
-	42, // [42:65] is the sub-list for method output_type
-	19, // [19:42] is the sub-list for method input_type
+	12, // 27: rootdiff.v1.Admin.ConfirmMetadata:input_type -> rootdiff.v1.ConfirmMetadataRequest
+	8,  // 28: rootdiff.v1.Admin.SwitchOver:input_type -> rootdiff.v1.SwitchOverRequest
+	26, // 29: rootdiff.v1.Admin.SetConfig:input_type -> rootdiff.v1.SetConfigRequest
+	27, // 30: rootdiff.v1.Admin.ListConsumers:input_type -> rootdiff.v1.ListConsumersRequest
+	37, // 31: rootdiff.v1.Admin.RemoveConsumer:input_type -> rootdiff.v1.RemoveConsumerRequest
+	31, // 32: rootdiff.v1.Admin.HoldConsumer:input_type -> rootdiff.v1.HoldConsumerRequest
+	33, // 33: rootdiff.v1.Admin.ReleaseConsumer:input_type -> rootdiff.v1.ReleaseConsumerRequest
+	35, // 34: rootdiff.v1.Admin.SeekConsumer:input_type -> rootdiff.v1.SeekConsumerRequest
+	49, // 35: rootdiff.v1.Admin.AddExpiryRule:input_type -> rootdiff.v1.AddExpiryRuleRequest
+	50, // 36: rootdiff.v1.Admin.ListExpiryRules:input_type -> rootdiff.v1.ListExpiryRulesRequest
+	51, // 37: rootdiff.v1.Admin.RemoveExpiryRule:input_type -> rootdiff.v1.RemoveExpiryRuleRequest
+	41, // 38: rootdiff.v1.Admin.CreateToken:input_type -> rootdiff.v1.CreateTokenRequest
+	40, // 39: rootdiff.v1.Admin.SetToken:input_type -> rootdiff.v1.SetTokenRequest
+	43, // 40: rootdiff.v1.Admin.ListTokens:input_type -> rootdiff.v1.ListTokensRequest
+	45, // 41: rootdiff.v1.Admin.RevokeToken:input_type -> rootdiff.v1.RevokeTokenRequest
+	47, // 42: rootdiff.v1.Admin.CheckRevocation:input_type -> rootdiff.v1.CheckRevocationRequest
+	4,  // 43: rootdiff.v1.Admin.Init:output_type -> rootdiff.v1.InitResponse
+	15, // 44: rootdiff.v1.Admin.Status:output_type -> rootdiff.v1.StatusResponse
+	17, // 45: rootdiff.v1.Admin.ListNodes:output_type -> rootdiff.v1.ListNodesResponse
+	19, // 46: rootdiff.v1.Admin.Drain:output_type -> rootdiff.v1.DrainResponse
+	21, // 47: rootdiff.v1.Admin.Remove:output_type -> rootdiff.v1.RemoveResponse
+	23, // 48: rootdiff.v1.Admin.SafeToStop:output_type -> rootdiff.v1.SafeToStopResponse
+	25, // 49: rootdiff.v1.Admin.ConfirmDisk:output_type -> rootdiff.v1.ConfirmDiskResponse
+	11, // 50: rootdiff.v1.Admin.Recover:output_type -> rootdiff.v1.RecoverResponse
+	13, // 51: rootdiff.v1.Admin.ConfirmMetadata:output_type -> rootdiff.v1.ConfirmMetadataResponse
+	2,  // 52: rootdiff.v1.Admin.SwitchOver:output_type -> rootdiff.v1.ClusterConfig
+	2,  // 53: rootdiff.v1.Admin.SetConfig:output_type -> rootdiff.v1.ClusterConfig
+	30, // 54: rootdiff.v1.Admin.ListConsumers:output_type -> rootdiff.v1.ListConsumersResponse
+	38, // 55: rootdiff.v1.Admin.RemoveConsumer:output_type -> rootdiff.v1.RemoveConsumerResponse
+	32, // 56: rootdiff.v1.Admin.HoldConsumer:output_type -> rootdiff.v1.HoldConsumerResponse
+	34, // 57: rootdiff.v1.Admin.ReleaseConsumer:output_type -> rootdiff.v1.ReleaseConsumerResponse
+	36, // 58: rootdiff.v1.Admin.SeekConsumer:output_type -> rootdiff.v1.SeekConsumerResponse
+	52, // 59: rootdiff.v1.Admin.AddExpiryRule:output_type -> rootdiff.v1.ExpiryRule
+	53, // 60: rootdiff.v1.Admin.ListExpiryRules:output_type -> rootdiff.v1.ListExpiryRulesResponse
+	54, // 61: rootdiff.v1.Admin.RemoveExpiryRule:output_type -> rootdiff.v1.RemoveExpiryRuleResponse
+	42, // 62: rootdiff.v1.Admin.CreateToken:output_type -> rootdiff.v1.CreateTokenResponse
+	39, // 63: rootdiff.v1.Admin.SetToken:output_type -> rootdiff.v1.Token
+	44, // 64: rootdiff.v1.Admin.ListTokens:output_type -> rootdiff.v1.ListTokensResponse
+	46, // 65: rootdiff.v1.Admin.RevokeToken:output_type -> rootdiff.v1.RevokeTokenResponse
+	46, // 66: rootdiff.v1.Admin.CheckRevocation:output_type -> rootdiff.v1.RevokeTokenResponse
+	43, // [43:67] is the sub-list for method output_type
+	19, // [19:43] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -3481,17 +3570,17 @@ func file_api_rootdiff_v1_admin_proto_init() {
 	}
 	file_api_rootdiff_v1_expiry_proto_init()
 	file_api_rootdiff_v1_groups_proto_init()
-	file_api_rootdiff_v1_admin_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_rootdiff_v1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_rootdiff_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_rootdiff_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_rootdiff_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_admin_proto_rawDesc), len(file_api_rootdiff_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

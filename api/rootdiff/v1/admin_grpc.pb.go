@@ -27,6 +27,7 @@ const (
 	Admin_SafeToStop_FullMethodName       = "/rootdiff.v1.Admin/SafeToStop"
 	Admin_ConfirmDisk_FullMethodName      = "/rootdiff.v1.Admin/ConfirmDisk"
 	Admin_Recover_FullMethodName          = "/rootdiff.v1.Admin/Recover"
+	Admin_ConfirmMetadata_FullMethodName  = "/rootdiff.v1.Admin/ConfirmMetadata"
 	Admin_SwitchOver_FullMethodName       = "/rootdiff.v1.Admin/SwitchOver"
 	Admin_SetConfig_FullMethodName        = "/rootdiff.v1.Admin/SetConfig"
 	Admin_ListConsumers_FullMethodName    = "/rootdiff.v1.Admin/ListConsumers"
@@ -69,6 +70,9 @@ type AdminClient interface {
 	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
 	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
+	// ConfirmMetadata declares that the administrative changes which Recover may have lost have been repeated. Until then no token is
+	// accepted, no record or history expires, and a stored cursor continues only with the member that had it. It is safe to repeat.
+	ConfirmMetadata(ctx context.Context, in *ConfirmMetadataRequest, opts ...grpc.CallOption) (*ConfirmMetadataResponse, error)
 	// SwitchOver makes the standby site the primary one, and the reverse. It returns at once. The groups follow, and lose nothing.
 	SwitchOver(ctx context.Context, in *SwitchOverRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
 	SetConfig(ctx context.Context, in *SetConfigRequest, opts ...grpc.CallOption) (*ClusterConfig, error)
@@ -90,7 +94,7 @@ type AdminClient interface {
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
-	// CheckRevocation returns the present status of a revocation, and changes nothing.
+	// CheckRevocation returns the present status of a revocation, and changes nothing. It fails with condition_failed if Recover may have lost it.
 	CheckRevocation(ctx context.Context, in *CheckRevocationRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 }
 
@@ -176,6 +180,16 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverResponse)
 	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ConfirmMetadata(ctx context.Context, in *ConfirmMetadataRequest, opts ...grpc.CallOption) (*ConfirmMetadataResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmMetadataResponse)
+	err := c.cc.Invoke(ctx, Admin_ConfirmMetadata_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -357,6 +371,9 @@ type AdminServer interface {
 	// Recover removes nodes that are gone for good, and restarts each group that has lost its majority from its best surviving
 	// replica. Acknowledged writes can be lost. It needs no metadata group, and is safe to repeat after any failure.
 	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
+	// ConfirmMetadata declares that the administrative changes which Recover may have lost have been repeated. Until then no token is
+	// accepted, no record or history expires, and a stored cursor continues only with the member that had it. It is safe to repeat.
+	ConfirmMetadata(context.Context, *ConfirmMetadataRequest) (*ConfirmMetadataResponse, error)
 	// SwitchOver makes the standby site the primary one, and the reverse. It returns at once. The groups follow, and lose nothing.
 	SwitchOver(context.Context, *SwitchOverRequest) (*ClusterConfig, error)
 	SetConfig(context.Context, *SetConfigRequest) (*ClusterConfig, error)
@@ -378,7 +395,7 @@ type AdminServer interface {
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// RevokeToken commits a revocation. A node that is cut off may accept the token until the response has is_certain.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
-	// CheckRevocation returns the present status of a revocation, and changes nothing.
+	// CheckRevocation returns the present status of a revocation, and changes nothing. It fails with condition_failed if Recover may have lost it.
 	CheckRevocation(context.Context, *CheckRevocationRequest) (*RevokeTokenResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
@@ -413,6 +430,9 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) ConfirmMetadata(context.Context, *ConfirmMetadataRequest) (*ConfirmMetadataResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmMetadata not implemented")
 }
 func (UnimplementedAdminServer) SwitchOver(context.Context, *SwitchOverRequest) (*ClusterConfig, error) {
 	return nil, status.Error(codes.Unimplemented, "method SwitchOver not implemented")
@@ -620,6 +640,24 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ConfirmMetadata_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmMetadataRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmMetadata(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmMetadata_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmMetadata(ctx, req.(*ConfirmMetadataRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -932,6 +970,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "ConfirmMetadata",
+			Handler:    _Admin_ConfirmMetadata_Handler,
 		},
 		{
 			MethodName: "SwitchOver",

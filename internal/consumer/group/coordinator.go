@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -30,6 +31,8 @@ type Coordinator struct {
 	standbyIndex uint64
 	// forcedVersion is that of the metadata group's last recovery, or 0.
 	forcedVersion uint64
+	// isUnconfirmed is ClusterState.is_unconfirmed.
+	isUnconfirmed bool
 }
 
 // NewCoordinator continues from the replicated records. forcedVersion is ClusterState.forced_version.
@@ -41,7 +44,7 @@ func NewCoordinator(records []*peerpb.GroupRecord, forcedVersion uint64, now tim
 			g.waitUntil = now.Add(recoveryDuration)
 		}
 		if g.mode == modeExclusive {
-			g.applyRecovery(forcedVersion, now)
+			c.applyRecovery(g, now)
 		}
 		c.groups[g.id] = g
 	}
@@ -144,8 +147,8 @@ func (c *Coordinator) admitMember(g *group, heartbeat *rootdiffv1.GroupHeartbeat
 		}
 		err := g.adoptMode(heartbeat, topology.RecoveryGenerations, now)
 		if err == nil {
-			g.applyRecovery(c.forcedVersion, now)
-			err = g.finishDrop(c.standbyIndex)
+			c.applyRecovery(g, now)
+			err = cmp.Or(g.finishDrop(c.standbyIndex), g.checkCursorsAreKnown(heartbeat, now))
 		}
 		if err == nil && heartbeat.StoresCursors {
 			err = g.addVacatedShards(heartbeat.Prefixes, topology.FormerShardCounts)
@@ -212,8 +215,8 @@ func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount
 		return nil, err
 	}
 	record := &peerpb.GroupRecord{Name: id.Name, Instance: id.Instance, Credential: heartbeat.Credential, ContactUnixMs: now.UnixMilli()}
-	// A lease from before the last recovery shows that this may have lost the whole record.
-	if !hasLeaseBefore(heartbeat, c.forcedVersion) {
+	// The last recovery may have lost the whole record. Once the metadata is confirmed, only a lease from before it shows that.
+	if !c.isUnconfirmed && !hasLeaseBefore(heartbeat, c.forcedVersion) {
 		record.ForcedVersion = c.forcedVersion
 	}
 	for _, shard := range shards {

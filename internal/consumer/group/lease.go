@@ -285,12 +285,12 @@ func (g *group) isOverdue(state *shardState, now time.Time) bool {
 // listBlockingMembers returns the holders of the overdue leases, in the order of their IDs.
 // Beyond maxCount, one element without an ID has the shards of all others.
 func (g *group) listBlockingMembers(maxCount int, now time.Time) (blockers []*rootdiffv1.BlockingMember) {
-	if g.mode != modeExclusive || now.Before(g.waitUntil) {
+	if g.mode == modeOwn || now.Before(g.waitUntil) {
 		return nil
 	}
 	shardsByHolder := map[string][]uint32{}
 	for _, state := range g.states {
-		if g.isOverdue(state, now) {
+		if g.mode == modeExclusive && g.isOverdue(state, now) {
 			shardsByHolder[state.Holder] = append(shardsByHolder[state.Holder], state.Shard)
 		}
 		if state.hasUnknownHolder() {

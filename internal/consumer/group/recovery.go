@@ -14,6 +14,9 @@ import (
 //
 //   - A process lists a lease of the shard that has not ended. No later lease can exist, because that needs the end of this one.
 //   - An operator removes wire.UnknownMemberID.
+//
+// It may also lose a seek or a removal, after which a stored cursor is ahead of its copy. In modeFenced a shard with a cursor therefore
+// waits in the same way, but only until the metadata is confirmed.
 
 // noRecordedLeaseID is the MinUnknownLeaseId of a shard whose record has never had a lease.
 const noRecordedLeaseID = 1
@@ -26,21 +29,42 @@ func (g *group) hasUnknownHolders() bool {
 
 // applyRecovery has an effect once for each forcedVersion. A record of another mode may lack a change to modeExclusive, so it gets
 // this call only once a member has shown the mode.
-func (g *group) applyRecovery(forcedVersion uint64, now time.Time) {
-	if g.forcedVersion >= forcedVersion {
+func (c *Coordinator) applyRecovery(g *group, now time.Time) {
+	if g.forcedVersion >= c.forcedVersion {
 		return
 	}
-	g.forcedVersion, g.hasUnsavedShards = forcedVersion, true
-	if g.mode != modeExclusive {
-		return
+	g.forcedVersion, g.hasUnsavedShards = c.forcedVersion, true
+	if g.mode == modeExclusive {
+		g.waitUntil = now.Add(recoveryDuration)
 	}
-	g.waitUntil = now.Add(recoveryDuration)
 	for _, state := range g.states[:len(g.shards)] {
-		if !state.hasUnknownHolder() {
+		if !state.hasUnknownHolder() && (g.mode == modeExclusive || g.mode == modeFenced && c.isUnconfirmed && state.Cursor != "") {
 			state.MinUnknownLeaseId = max(state.LeaseId, noRecordedLeaseID)
 			g.markUnsaved(state)
 		}
 	}
+}
+
+// confirmMetadata follows a statement that every lost seek and removal has been repeated. That says nothing about hung members.
+func (c *Coordinator) confirmMetadata() {
+	c.isUnconfirmed = false
+	for _, g := range c.groups {
+		if g.mode == modeFenced {
+			g.releaseUnknownHolders()
+		}
+	}
+}
+
+// checkCursorsAreKnown refuses the first member of a stopped group in modeFenced, which no other process can release from its wait.
+// A consumer with deferred confirmation waits, because its new process may only reopen a stream.
+func (g *group) checkCursorsAreKnown(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time) error {
+	switch {
+	case g.mode != modeFenced || heartbeat.AnswerCount > 0 || heartbeat.IsLast || heartbeat.DefersConfirmation || !g.hasUnknownHolders() || len(g.members) > 0:
+		return nil
+	case now.Before(g.waitUntil):
+		return apierror.New(apierror.Unavailable, "the coordinator does not know the members of group %q yet", g.id.Name)
+	}
+	return apierror.New(apierror.ConditionFailed, `a recovery may have lost a seek or the removal of group %q; repeat any such change, and run "rootdiff cluster confirm-metadata"`, g.id.Name)
 }
 
 // hasLeaseBefore reports whether heartbeat lists a lease from before the recovery at forcedVersion. Both numbers are Unix microseconds.
@@ -53,6 +77,10 @@ func (g *group) recordHolder(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 	latestIDs := map[uint32]uint64{}
 	for _, lease := range heartbeat.Leases {
 		if state := g.stateByShard[lease.Shard]; state != nil && state.hasUnknownHolder() && !lease.IsEnded && lease.Id >= state.MinUnknownLeaseId {
+			// A new lease starts at the stored cursor. After a lost seek, that is safe only once the lost lease has caught up.
+			if g.mode == modeExclusive && heartbeat.DefersConfirmation && lease.Id > state.MinUnknownLeaseId && state.Cursor != "" && !lease.IsCaughtUp {
+				continue
+			}
 			latestIDs[lease.Shard] = max(latestIDs[lease.Shard], lease.Id)
 		}
 	}
@@ -64,7 +92,8 @@ func (g *group) recordHolder(heartbeat *rootdiffv1.GroupHeartbeat, now time.Time
 			}
 			g.startLease(state, heartbeat, now)
 			// The lost lease cannot continue if its confirmations, which nothing repeats, or the shard's cursor are lost too.
-			if state.IsInherited = heartbeat.DefersConfirmation || state.MinUnknownLeaseId == noRecordedLeaseID; !state.IsInherited {
+			state.IsInherited = g.mode == modeExclusive && (heartbeat.DefersConfirmation || state.MinUnknownLeaseId == noRecordedLeaseID)
+			if !state.IsInherited {
 				state.LeaseId = leaseID
 			}
 		}

@@ -59,11 +59,15 @@ func (g *group) checkSeek(cursors map[uint32]client.CursorInfo, now time.Time) e
 				wire.FormatRemovalCommand(g.id.Name, state.Holder))
 		}
 	}
+	if g.mode == modeFenced {
+		return nil
+	}
 	return g.checkHoldersAreKnown()
 }
 
 // moveCursors follows checkSeek.
 func (g *group) moveCursors(cursors map[uint32]client.CursorInfo, now time.Time) {
+	g.releaseUnknownHolders()
 	for _, state := range g.states[:len(g.shards)] {
 		if state.LeaseState != leaseFree {
 			g.setLeaseState(state, leaseFree, now)
@@ -96,6 +100,9 @@ func (c *Coordinator) SeekGroups(name string, instance *string, cursors map[uint
 		return nil, apierror.New(apierror.NotFound, `no group has the name %q and the instance; see "rootdiff consumer list"`, name)
 	}
 	for _, g := range matches {
+		if g.mode == modeFenced {
+			c.applyRecovery(g, now) // The new cursors are known.
+		}
 		g.moveCursors(cursors, now)
 		consumers = append(consumers, g.describeGroup(c.generations, now))
 	}

@@ -49,13 +49,18 @@ func NewService(term context.Context, leader metadata.Leader, listCommitted func
 		newestUnixMs = max(newestUnixMs, record.ContactUnixMs)
 	}
 	clock := metadata.NewClock(newestUnixMs, time.Now())
-	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: NewCoordinator(records, leader.GetState().GetForcedVersion(), clock.GetOrigin())}
+	coordinator := NewCoordinator(records, leader.GetState().GetForcedVersion(), clock.GetOrigin())
+	coordinator.isUnconfirmed = true // An earlier term may have ended before it saved the effects of the confirmation, so runLocked repeats them.
+	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: coordinator}
 }
 
 // runLocked passes action the time of the term.
 func (s *Service) runLocked(action func(now time.Time)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.coordinator.isUnconfirmed && !s.leader.GetState().GetIsUnconfirmed() {
+		s.coordinator.confirmMetadata()
+	}
 	action(s.clock.ConvertTime(time.Now()))
 }
 

@@ -64,5 +64,5 @@ func (a *Agent) GetRetention() wire.RetentionPolicy {
 		confirmedAt = time.Time{} // A copy in an earlier format may lack the holds.
 	}
 	return wire.RetentionPolicy{Period: time.Duration(current.topology.GetRetentionMs()) * time.Millisecond, ConfirmedAt: confirmedAt,
-		RaisedAt: current.retentionRaisedAt, Holds: current.holds}
+		RaisedAt: current.retentionRaisedAt, Holds: current.holds, IsSuspended: current.state.GetIsUnconfirmed()}
 }

@@ -25,6 +25,9 @@ const (
 func (a *Agent) GetExpiryPolicy() wire.ExpiryPolicy {
 	confirmedAt := a.confirmation.getTime()
 	state := a.getState()
+	if state.GetIsUnconfirmed() {
+		confirmedAt = time.Time{}
+	}
 	return wire.ExpiryPolicy{Rules: state.GetExpiryRules(), ShardCount: state.GetConfig().GetShardCount(), ConfirmedAt: confirmedAt}
 }
 

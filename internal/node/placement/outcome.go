@@ -28,6 +28,7 @@ var mutatingMethods = []string{
 	rootdiffv1.Admin_RevokeToken_FullMethodName,
 	rootdiffv1.Admin_ConfirmDisk_FullMethodName,
 	rootdiffv1.Admin_Recover_FullMethodName,
+	rootdiffv1.Admin_ConfirmMetadata_FullMethodName,
 	peerpb.Placement_ConfirmDisk_FullMethodName,
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 // Any survivor coordinates a recovery, without a metadata leader. It stores no plan: each step is valid only in the recovery's
@@ -46,8 +47,8 @@ func (s adminService) Recover(ctx context.Context, request *rootdiffv1.RecoverRe
 	switch {
 	case err != nil:
 		return nil, err
-	case len(request.LostNodeIds) == 0 && request.LostSite == "":
-		return nil, apierror.New(apierror.InvalidArgument, "lost_node_ids and lost_site are empty, expected at least one node")
+	case len(request.LostNodeIds) == 0 && request.LostSite == "" && !request.EmptiesLostShards:
+		return nil, apierror.New(apierror.InvalidArgument, "lost_node_ids and lost_site are empty, expected at least one node or empties_lost_shards")
 	case len(state.Shards) == 0:
 		return nil, apierror.New(apierror.ConditionFailed, "the cluster has no shards yet; empty the data directories and initialize it again")
 	}
@@ -81,6 +82,9 @@ func (r *recovery) run(ctx context.Context) (*rootdiffv1.RecoverResponse, error)
 	}
 	if len(plans) > 0 && plans[0].report.IsMetadata && plans[0].force == nil && !plans[0].isChanging {
 		return nil, apierror.New(apierror.ConditionFailed, "nothing was changed, because the metadata group would stay unavailable: %s", plans[0].report.Problem)
+	}
+	if len(plans) > 0 && plans[0].report.IsMetadata && auth.GetPrincipal(ctx).IsToken {
+		return nil, apierror.New(apierror.ConditionFailed, "nothing was changed, because a restart of the metadata group suspends all tokens; use the admin certificate")
 	}
 	response, err := r.changeCluster(ctx, first, plans)
 	if err != nil {
@@ -373,7 +377,7 @@ func (r *recovery) forceGroups(ctx context.Context, s *survey, plans []*groupPla
 func (r *recovery) buildResponse(s *survey, remaining []*groupPlan) *rootdiffv1.RecoverResponse {
 	response := &rootdiffv1.RecoverResponse{
 		LostNodeIds:   slices.DeleteFunc(uniteIDs(r.request.LostNodeIds), func(id uint32) bool { return slices.Contains(r.replacedIDs, id) }),
-		SilentNodeIds: s.selectSilentIDs(s.listMemberIDs()),
+		SilentNodeIds: s.selectSilentIDs(s.listMemberIDs()), IsMetadataUnconfirmed: s.state.IsUnconfirmed,
 	}
 	reports := map[multiraft.GroupID]*rootdiffv1.GroupRecovery{}
 	for group, plan := range r.forced {

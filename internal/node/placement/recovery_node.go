@@ -13,6 +13,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -54,6 +55,7 @@ func convertInspection(group *multiraft.Inspection) *peerpb.ReplicaInspection {
 		Group: group.Group, Term: group.Term, ReplicaId: uint64(group.Replica), LastTerm: group.LastTerm, LastIndex: group.LastIndex, CommitIndex: group.CommitIndex,
 		AppliedIndex: group.AppliedIndex, Configuration: convertConfiguration(group.Configuration),
 		IsDamaged: group.IsDamaged, IsUnproven: group.IsUnproven, LacksHistory: group.LacksHistory, IsLeader: group.IsLeader, StandbyIndex: group.StandbyIndex,
+		OwnTerm: group.OwnTerm, OwnCommitIndex: group.OwnCommitIndex,
 	}
 	if !group.ConfirmedAt.IsZero() {
 		replica.ConfirmedUnixMs = group.ConfirmedAt.UnixMilli()
@@ -109,6 +111,7 @@ func (a *Agent) beginForce(epoch uint64) error {
 func (a *Agent) forceGroup(ctx context.Context, group *peerpb.ForcedGroup) error {
 	request := multiraft.ForceRequest{
 		Group: group.Group, Replica: multiraft.ReplicaID(group.ReplicaId), Term: group.Term, Index: group.Index, ConfigurationIndex: group.ConfigurationIndex,
+		LastIndex: group.LastIndex,
 	}
 	if group.Group == multiraft.MetadataGroup {
 		a.fence.keepsStandbyEntries.Store(group.KeepsStandbyRoots)
@@ -140,6 +143,7 @@ func (m *machine) SkipTo(_, index uint64) error {
 		state.Holds = &peerpb.HoldSet{}
 	}
 	state.Version, state.ForcedVersion, state.Tokens.Version, state.Holds.Version = index, index, index, index
+	state.IsUnconfirmed = true
 	for _, record := range state.Nodes {
 		record.Version = index
 	}
@@ -153,6 +157,9 @@ func (m *machine) SkipTo(_, index uint64) error {
 	m.appliedIndex, m.state = index, state
 	if needsMigration {
 		m.applyMigration(time.Now())
+	}
+	if getFormatVersion(state) >= wire.FormatVersion4 {
+		m.slots.CoverLostSlots(m.state)
 	}
 	m.mutex.Unlock()
 	// The state is published when the machine opens again, so only once it is durable.

@@ -34,6 +34,7 @@ func copyState(state *peerpb.ClusterState) *peerpb.ClusterState {
 		RelayNodeIds: state.RelayNodeIds, Tokens: state.Tokens, ExpiryRules: state.ExpiryRules,
 		VersionBase: state.VersionBase, FormerShardCounts: state.FormerShardCounts,
 		FormatVersion: state.FormatVersion, Holds: state.Holds, ForcedVersion: state.ForcedVersion, PrimarySiteVersion: state.PrimarySiteVersion,
+		IsUnconfirmed: state.IsUnconfirmed,
 	}
 }
 

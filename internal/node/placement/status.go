@@ -11,6 +11,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/node/placement/planner"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
@@ -55,6 +56,9 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 	}
 	a.pollReports(ctx, reports, ids, nil)
 	response := buildStatus(state, reports, request.AllShards)
+	if state.IsUnconfirmed {
+		response.Problems = append(response.Problems, wire.UnconfirmedMetadataNotice)
+	}
 	if l != nil {
 		response.Problems = append(response.Problems, l.groups.ListProblems()...)
 	}

@@ -74,10 +74,12 @@ func listPrimaryMembers(state *peerpb.ClusterState) []*peerpb.NodeRecord {
 }
 
 // CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration, or it knows
-// of its removal. It takes no lock.
+// of its removal or of a recovery that may have lost a revocation. It takes no lock.
 func (a *Agent) CheckTokenLease() error {
 	if state := a.getState(); state != nil && getNode(state, a.identity.Load().NodeID).GetState() == nodeRemoved {
 		return apierror.New(apierror.Unavailable, "this node was removed from the cluster, and accepts no token")
+	} else if state.GetIsUnconfirmed() {
+		return errUnconfirmedTokens
 	}
 	for _, confirmedAt := range []*time.Time{a.tokenLease.syncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
 		if confirmedAt != nil && time.Since(*confirmedAt) < tokenLeaseDuration {

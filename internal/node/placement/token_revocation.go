@@ -46,6 +46,9 @@ func (l *leader) revokeToken(ctx context.Context, request *rootdiffv1.RevokeToke
 
 func (l *leader) checkRevocation(ctx context.Context, request *rootdiffv1.CheckRevocationRequest) (*rootdiffv1.RevokeTokenResponse, error) {
 	if request.TokensVersion != 0 {
+		if request.TokensVersion < l.agent.getState().ForcedVersion {
+			return nil, apierror.New(apierror.ConditionFailed, "a recovery of the metadata group may have lost the revocation in tokens_version %d; repeat it", request.TokensVersion)
+		}
 		// A deposed leader may lack the version, and then reports every member as unconfirmed.
 		return l.getRevocationStatus(request.TokensVersion), nil
 	}

@@ -58,8 +58,8 @@ const UnknownMemberID = "unknown-after-recovery"
 // DescribeBlockingMember says that shardCount shards wait for a member, and how to end the wait.
 func DescribeBlockingMember(group, member string, shardCount int) string {
 	if member == UnknownMemberID {
-		return fmt.Sprintf("%d shards of group %q have had no known holder since a recovery, so a hung or cut-off member may still apply a batch; "+
-			"once every such member has certainly stopped, run: %s", shardCount, group, FormatRemovalCommand(group, member))
+		return fmt.Sprintf("%d shards of group %q have had no known holder since a recovery, so a hung or cut-off member may still apply a batch, and a seek may be lost; "+
+			"once every such member has certainly stopped and the cursors are right, run: %s", shardCount, group, FormatRemovalCommand(group, member))
 	}
 	return fmt.Sprintf("%d shards of group %q wait for member %q, which may still apply an unconfirmed batch; "+
 		"restart it with that member ID or, once it has certainly stopped, run: %s", shardCount, group, member, FormatRemovalCommand(group, member))

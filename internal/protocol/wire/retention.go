@@ -12,6 +12,8 @@ type RetentionPolicy struct {
 	// RaisedAt is when the node last learned that Period had been shorter, or may have been.
 	RaisedAt time.Time
 	Holds    HoldTable
+	// IsSuspended is true while a recovery may have lost a hold or a longer Period. No root expires then.
+	IsSuspended bool
 }
 
 // GetMargin returns how long after confirmedAt a root that was current then may be delivered. Before RaisedAt,

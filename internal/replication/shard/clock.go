@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -65,6 +66,9 @@ func (c *leaderClock) recordPublishPoint(now time.Time, uncommitted []*proposal,
 
 // getExpiryAge returns how long before now a root must have been superseded to have outlived period when policy was confirmed.
 func getExpiryAge(period time.Duration, now time.Time, policy wire.RetentionPolicy) time.Duration {
+	if policy.IsSuspended {
+		return math.MaxInt64
+	}
 	return period + wire.GetRetentionMargin(policy.Period) + maxCountedCommitDelay + max(now.Sub(policy.ConfirmedAt), 0)
 }
 

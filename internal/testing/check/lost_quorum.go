@@ -46,6 +46,9 @@ func (f *injection) loseNodes(lost []int, request *rootdiffv1.RecoverRequest) er
 	if err := f.recoverCluster(request, f.listOtherMembers(lost)); err != nil {
 		return err
 	}
+	if err := f.callAdmin(f.ctx, confirmMetadata); err != nil {
+		return err
+	}
 	if f.random.IntN(2) == 0 {
 		f.addDetail("they return")
 		if err := f.awaitExits(lost); err != nil {
@@ -69,6 +72,12 @@ func (f *injection) loseNodes(lost []int, request *rootdiffv1.RecoverRequest) er
 		}
 		return err
 	})
+}
+
+// confirmMetadata is the runbook's step after a recovery that has lost no administrative change.
+func confirmMetadata(ctx context.Context, admin rootdiffv1.AdminClient) error {
+	_, err := admin.ConfirmMetadata(ctx, &rootdiffv1.ConfirmMetadataRequest{})
+	return err
 }
 
 // removeUnknownMember is the runbook's step for the shards of the exclusive group that no running member had at the recovery.
