@@ -5,4 +5,4 @@
 - **Cause:** The name came from `system_identifier`, the OID of the database and the table, which a physical copy keeps.
 - **Fix:** The name also depends on the host and the port of `--dsn`.
 - **Test:** `TestPhysicalCopyOfTheDatabaseHasItsOwnGroup`.
-- **Cost:** Two spellings of one server give two groups, which is exact but repeats work. A clone under the same address, such as `localhost` on another machine, still needs `--group`.
+- **Cost:** Two spellings of one server give two groups, which is exact but repeats work. For a clone on `localhost`, see [tclient-3](tclient-3-clones-share-a-local-address.md).

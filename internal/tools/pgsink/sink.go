@@ -68,6 +68,7 @@ type sink struct {
 	pool   *pgxpool.Pool
 	schema *schema
 	hashes *hashCache
+	known  *knownCursors
 }
 
 // Run follows store until ctx ends or an error is permanent.
@@ -103,10 +104,17 @@ func Run(ctx context.Context, store *client.Client, config Config) error {
 	s := &sink{config: config, pool: pool, schema: schema, hashes: &hashCache{pool: pool, schema: schema, shardCount: shardCount}}
 	defer s.hashes.discardFile()
 	config.OnStart(group)
-	return store.Follow(ctx, client.FollowOptions{
+	options := client.FollowOptions{
 		Group: group, Prefixes: config.Prefixes, ReuseBytes: true, Concurrency: config.ConnectionCount,
 		LoadCursors: s.loadCursors, ReadCopy: s.hashes.readCopy, OnHeartbeat: config.OnHeartbeat, OnError: config.OnError,
-	}, s.applyBatch)
+	}
+	for {
+		err := s.followUntilCursorIsLost(ctx, store, options)
+		if !errors.Is(err, errCursorLost) {
+			return err
+		}
+		config.OnError(err)
+	}
 }
 
 // verifyMembership joins group and leaves it without a batch. It fails if the name, the prefixes or the credential are refused.
@@ -157,8 +165,11 @@ func (s *sink) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error
 		cursors, err := s.readCursors(ctx)
 		if errors.Is(err, errOtherPrefixes) {
 			return nil, client.StopFollow(err)
-		} else if err == nil || ctx.Err() != nil {
-			return cursors, err
+		} else if err == nil {
+			s.known.mergeLoaded(cursors)
+			return cursors, nil
+		} else if ctx.Err() != nil {
+			return nil, err
 		}
 		s.config.OnError(fmt.Errorf("load cursors: %w", err))
 		if err := wait.SleepOrError(ctx, wait.GetBackoff(failureCount, 100*time.Millisecond, 2*time.Second)); err != nil {
