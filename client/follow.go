@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -31,7 +29,8 @@ var errStopped = errors.New("follow was stopped")
 // After a handler error, Follow waits, reloads the cursors and continues from them; see LoadCursors and
 // StopFollow. It returns a handler's ErrWriteLoop at once, and retries unavailable shards indefinitely.
 // It fails with ErrResnapshotRequired if a cursor is expired, unknown or foreign, unless AllowResnapshot
-// or ReadCopy is set. No handler runs after Follow returns.
+// or ReadCopy is set. No handler runs after Follow returns. If a handler fails while Follow ends for another
+// cause, the result wraps both errors, or OnError receives one that would have been retried.
 func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func(context.Context, *Batch) error) error {
 	selection, err := newDiffSelection(options.Prefixes, options.KeysOnly, options.OldValues)
 	if err := cmp.Or(err, selection.setFormerPrefixes(options.FormerPrefixes)); err != nil {
@@ -47,7 +46,6 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}
 	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
-	options.behindSinceByShard = map[uint32]time.Duration{}
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
@@ -79,12 +77,23 @@ func (c *cluster) followSelection(ctx context.Context, options *FollowOptions, s
 			return fmt.Errorf("load cursors: %w", err)
 		}
 	}
-	return newFollower(ctx, c, options, handler).run(ctx, selection, cursors)
-}
-
-func newFollower(ctx context.Context, c *cluster, options *FollowOptions, handler func(context.Context, *Batch) error) *follower {
-	return &follower{cluster: c, options: options, handler: handler, quota: rpc.GetPageQuota(ctx), reportDue: make(chan struct{}, 1),
-		pushSubscriptions: map[pushRoute]*pushSubscription{}}
+	partition := options.Partition
+	shards, err := wire.ShardSelection{Shards: options.Shards, PartitionIndex: partition.Index, PartitionCount: partition.Count,
+		Prefixes: selection.prefixes}.ListShards(c.shardCount)
+	if err != nil {
+		return err
+	}
+	f := newFollower(ctx, c, options, selection, handler)
+	defer f.stop()
+	if err := f.setShards(shards, cursors); err != nil {
+		return err
+	}
+	if options.ConsumerName != "" {
+		var reporter sync.WaitGroup
+		defer reporter.Wait()
+		reporter.Go(func() { f.runReporter(selection) })
+	}
+	return f.runWorkers()
 }
 
 // FollowChanges is Follow with a handler per change, whose context carries that change's depth. commit,
@@ -121,53 +130,4 @@ func (o *FollowOptions) validate() error {
 		return apierror.New(apierror.InvalidArgument, "both shards and a partition are set: expected at most one")
 	}
 	return nil
-}
-
-func (f *follower) selectShards(selection *diffSelection) ([]uint32, error) {
-	partition := f.options.Partition
-	shards := wire.ShardSelection{Shards: f.options.Shards, PartitionIndex: partition.Index, PartitionCount: partition.Count, Prefixes: selection.prefixes}
-	return shards.ListShards(f.cluster.shardCount)
-}
-
-// run follows one cluster until it fails or ctx ends.
-func (f *follower) run(ctx context.Context, selection *diffSelection, cursors map[uint32]Cursor) error {
-	shards, err := f.selectShards(selection)
-	if err != nil {
-		return err
-	}
-	f.ctx, f.cancel = f.cluster.bindContext(ctx)
-	defer f.cancel(nil)
-	f.shardIDs, f.shards = shards, make([]followedShard, len(shards))
-	for index, shard := range shards {
-		f.shards[index].reader = diffReader{cluster: f.cluster, selection: selection, shard: shard, decodesAhead: true}
-		if err := f.resetShard(&f.shards[index], cursors[shard]); err != nil {
-			return err
-		}
-	}
-	f.completeSlots(selection)
-	f.subscription = f.cluster.hub.subscribe(shards, f.options.OnHeartbeat != nil, f.cancel)
-	defer f.subscription.close()
-	f.restoreLags()
-	defer f.saveLags()
-	defer f.dropCalls()
-	if observer, isObserver := f.quota.(rpc.BacklogObserver); isObserver {
-		observer.SetBacklogCheck(f.hasBacklog)
-		defer observer.SetBacklogCheck(nil)
-	}
-	if f.member != nil && len(selection.prefixes) > 0 {
-		f.member.follower.Store(f)
-		defer f.member.follower.Store(nil)
-	}
-	var goroutines sync.WaitGroup
-	// The deferred calls also run when a handler panics on this goroutine.
-	defer goroutines.Wait()
-	defer f.cancel(nil)
-	if f.options.ConsumerName != "" {
-		goroutines.Go(func() { f.runReporter(selection) })
-	}
-	for range min(f.options.Concurrency, len(shards)) - 1 {
-		goroutines.Go(f.runWorker)
-	}
-	f.runWorker()
-	return context.Cause(f.ctx)
 }

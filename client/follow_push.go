@@ -181,7 +181,7 @@ func (f *follower) endSubscription(s *pushSubscription, kind wire.PushKind, isNo
 	defer f.mutex.Unlock()
 	f.forgetSubscription(s)
 	for index := 0; index < len(f.shards) && s.shardCount > 0; index++ {
-		if shard := &f.shards[index]; shard.pushSubscription == s {
+		if shard := f.shards[index]; shard.pushSubscription == s {
 			if isNodeFault {
 				f.cluster.avoidPageReplica(shard.reader.shard, s.nodeID)
 			}
@@ -272,10 +272,10 @@ func (f *follower) acceptPush(shard *followedShard, push *wire.Push, behindSince
 // findShard returns nil for a shard that is not followed.
 func (f *follower) findShard(shardID uint32) *followedShard {
 	if len(f.shards) == int(f.cluster.shardCount) && shardID < f.cluster.shardCount {
-		return &f.shards[shardID]
+		return f.shards[shardID]
 	}
 	if index, found := slices.BinarySearch(f.shardIDs, shardID); found {
-		return &f.shards[index]
+		return f.shards[index]
 	}
 	return nil
 }

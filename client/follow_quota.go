@@ -78,7 +78,7 @@ func (f *follower) dropCalls() {
 	defer f.mutex.Unlock()
 	f.stopRefresh()
 	for index := range f.shards {
-		f.dropCall(&f.shards[index])
-		f.stopPushes(&f.shards[index])
+		f.dropCall(f.shards[index])
+		f.stopPushes(f.shards[index])
 	}
 }

@@ -68,7 +68,7 @@ func (f *follower) refreshCursors() {
 	defer f.mutex.Unlock()
 	f.refreshInterval = 0
 	for index := 0; index < len(f.shards) && f.ctx.Err() == nil; index++ {
-		shard := &f.shards[index]
+		shard := f.shards[index]
 		if !shard.hasWithheldBatch {
 			continue
 		}
@@ -95,7 +95,7 @@ func (f *follower) listIdleShards() (shards []uint32, generations []uint64) {
 	wait.Notify(f.subscription.wake)
 	for index, shardID := range f.shardIDs {
 		// A pushed shard can be idle before its first progress.
-		shard := &f.shards[index]
+		shard := f.shards[index]
 		if isIdle := shard.hasWithheldBatch || shard.pushState == pushActive; isIdle && !shard.isBehind && confirmed.hasShard(shardID) {
 			shards, generations = append(shards, shardID), append(generations, getOldestGeneration(shard.cursor))
 		}

@@ -86,7 +86,7 @@ func (r *reporter) sendReport(ctx context.Context, timeout time.Duration) error 
 	defer r.mutex.Unlock()
 	var fenced []*followedShard
 	for index, shardID := range r.shardIDs {
-		if shard := &r.shards[index]; shard.slot == slots[index] {
+		if shard := r.shards[index]; shard.slot == slots[index] {
 			shard.needsClaim = false
 			if containsShard(response.FencedShards, shardID) {
 				fenced = append(fenced, shard)
@@ -170,7 +170,7 @@ func (r *reporter) buildReport() (report *rootdiffv1.ConsumerReport, slots []Slo
 	report.IsTransient = r.options.LoadCursors == nil || !r.isPositionKnown() || r.sharesStore
 	r.addLag(report)
 	for index, shardID := range r.shardIDs {
-		shard := &r.shards[index]
+		shard := r.shards[index]
 		generation := shard.openingGeneration
 		if r.isPositionKnown() || shard.cursor == "" {
 			generation = getOldestGeneration(shard.cursor) // From generation 0 a hold keeps everything.
@@ -198,7 +198,7 @@ func (r *reporter) addLag(report *rootdiffv1.ConsumerReport) {
 	wait.Notify(r.subscription.wake)
 	now := getMonotonicTime()
 	for index, shardID := range r.shardIDs {
-		shard, since := &r.shards[index], now
+		shard, since := r.shards[index], now
 		if shard.isBehind {
 			since = shard.behindSince
 			report.IsAgeUnknown = report.IsAgeUnknown || shard.cursor != "" && !shard.hasKnownAge

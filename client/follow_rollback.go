@@ -47,7 +47,7 @@ func (f *follower) checkAwaitedRoots() {
 	}
 	f.awaitedRoots = nil
 	for index := range f.shards {
-		if shard := &f.shards[index]; shard.isAheadOfDoorbells() {
+		if shard := f.shards[index]; shard.isAheadOfDoorbells() {
 			f.awaitedRoots = append(f.awaitedRoots, awaitedRoot{shard, shard.reader.from})
 		}
 	}

@@ -51,7 +51,7 @@ func (f *follower) completeSlots(selection *diffSelection) {
 		common = wire.DrawSlotID(f.options.ConsumerName)
 	}
 	for index := range f.shards {
-		shard := &f.shards[index]
+		shard := f.shards[index]
 		shard.slot, shard.needsClaim, shard.openingGeneration = cmp.Or(shard.slot, common), true, getOldestGeneration(shard.cursor)
 	}
 }

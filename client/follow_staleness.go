@@ -87,7 +87,7 @@ func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) 
 	f.cluster.pushes.updateConfirmations(f.pushSubscriptions)
 	now := getMonotonicTime()
 	for index, shardID := range f.shardIDs {
-		shard := &f.shards[index]
+		shard := f.shards[index]
 		if shard.wasUnavailable || lapsedShards.hasShard(shardID) {
 			shard.requiredPosition = shard.latest.Position
 		}
@@ -101,31 +101,28 @@ func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) 
 	return staleShards
 }
 
-// saveLags passes the lag of each shard that has been current to the follower of the next assignment or cluster.
-func (f *follower) saveLags() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
+// listCurrentlyStaleShards is listStaleShards between heartbeats.
+func (f *follower) listCurrentlyStaleShards() []uint32 {
 	unconfirmed := newShardSet(f.cluster.shardCount, f.shardIDs...)
 	unconfirmed.removeAll(f.cluster.hub.copyConfirmedShards())
-	staleShards, now := f.listStaleShards(unconfirmed.listShards()), getMonotonicTime()
-	for index, shardID := range f.shardIDs {
-		shard := &f.shards[index]
-		shard.markBehind(now)
-		if containsShard(staleShards, shardID) {
-			shard.markBehind(now - staleLag)
-		}
-		if shard.hasBeenCurrent {
-			f.options.behindSinceByShard[shardID] = shard.behindSince
-		}
+	return f.listStaleShards(unconfirmed.listShards())
+}
+
+// saveLag keeps the lag of a removed shard that has been current, for a later assignment that returns it.
+func (f *follower) saveLag(shard *followedShard, isStale bool) {
+	now := getMonotonicTime()
+	if shard.markBehind(now); isStale {
+		shard.markBehind(now - staleLag)
+	}
+	if shard.hasBeenCurrent {
+		f.behindSinceByShard[shard.reader.shard] = shard.behindSince
 	}
 }
 
-func (f *follower) restoreLags() {
-	for index, shardID := range f.shardIDs {
-		if since, hasBeenCurrent := f.options.behindSinceByShard[shardID]; hasBeenCurrent {
-			f.shards[index].hasBeenCurrent = true
-			f.shards[index].markBehind(since)
-		}
+func (f *follower) restoreLag(shard *followedShard) {
+	if since, hasBeenCurrent := f.behindSinceByShard[shard.reader.shard]; hasBeenCurrent {
+		shard.hasBeenCurrent = true
+		shard.markBehind(since)
 	}
 }
 
@@ -136,7 +133,7 @@ func (f *follower) hasBacklog() bool {
 	f.collectDoorbells()
 	wait.Notify(f.subscription.wake)
 	for index := range f.shards {
-		if shard := &f.shards[index]; shard.isBehind || shard.isHandling || shard.hasUnreadChanges() {
+		if shard := f.shards[index]; shard.isBehind || shard.isHandling || shard.hasUnreadChanges() {
 			return true
 		}
 	}

@@ -32,19 +32,23 @@ const (
 type follower struct {
 	cluster      *cluster
 	options      *FollowOptions
+	selection    *diffSelection
 	handler      func(context.Context, *Batch) error
 	ctx          context.Context
 	cancel       context.CancelCauseFunc
 	subscription *subscription
-	shardIDs     []uint32      // Sorted.
 	quota        rpc.PageQuota // Usually nil.
 	member       *groupMember  // Nil without a group.
 	// reportDue brings the next report forward.
 	reportDue chan struct{}
+	// stopWorkers ends the running call of runWorkers.
+	stopWorkers context.CancelFunc
 
 	// mutex guards the rest, and makes its holder the owner of subscription.
-	mutex  sync.Mutex
-	shards []followedShard // Parallel to shardIDs.
+	mutex sync.Mutex
+	// shardIDs is sorted, and shards parallel to it. They change only while no worker runs.
+	shardIDs []uint32
+	shards   []*followedShard
 	// waiting holds the shards that need a page, and ready those whose page can be handled.
 	waiting, ready shardQueue
 	reservedBytes  int
@@ -64,11 +68,17 @@ type follower struct {
 	loadFailureCount                            int
 	// reloadBlockerCount counts the running handler calls that began before the reload was due. Others start until those return.
 	reloadBlockerCount int
+	// isPauseDue replaces the due reload by the return of runWorkers.
+	isPauseDue bool
 	// isNotifying is true while OnHeartbeat or OnError runs.
 	isNotifying bool
 	errors      []error
 	// sharesStore is true once a reload has found a cursor that this run did not expect.
 	sharesStore bool
+	// lateError is the first error of the consumer's code that would have ended Follow, had another cause not preceded it.
+	lateError error
+	// behindSinceByShard has the lags of removed shards; see saveLag.
+	behindSinceByShard map[uint32]time.Duration
 }
 
 type followedShard struct {
@@ -77,8 +87,9 @@ type followedShard struct {
 	reconciler *reconciler
 	// cursor is the one that the consumer has stored.
 	cursor Cursor
-	// snapshotRoot is set by prepareSnapshot.
+	// snapshotRoot is set by prepareSnapshot, and cancelCommit ends the commit that it has started.
 	snapshotRoot wire.Root
+	cancelCommit context.CancelFunc
 	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress, or of the withheld batch.
 	latest    wire.Root
 	depths    wire.DepthHistory
@@ -96,7 +107,8 @@ type followedShard struct {
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
 	// blocksReload is true while the handler call counts in reloadBlockerCount.
 	blocksReload bool
-	// isFailed is true from a handler error or a refusal until the reload.
+	// isFailed is true while the shard has no valid reader: before its first cursor, from a handler error or a refusal until the reload,
+	// and after its removal.
 	isFailed                              bool
 	readFailureCount, handlerFailureCount int
 	// refusal is the cluster's refusal of cursor. It ends Follow unless the reload finds a later cursor.
@@ -306,13 +318,13 @@ type worker struct {
 	unconfirmedShards []uint32
 }
 
-func (f *follower) runWorker() {
+func (f *follower) runWorker(ctx context.Context) {
 	w := &worker{contexts: causeContexts{parent: f.ctx}}
-	for f.ctx.Err() == nil {
+	for ctx.Err() == nil {
 		if !f.runNextJob(w) {
 			select {
 			case <-f.subscription.wake:
-			case <-f.ctx.Done():
+			case <-ctx.Done():
 			}
 		}
 	}
@@ -336,11 +348,13 @@ func (f *follower) runNextJob(w *worker) bool {
 	f.requestPages()
 	hasNotified := f.sendNotifications(w)
 	switch {
-	case f.isReloading:
+	case f.isReloading || f.ctx.Err() != nil:
 		return hasNotified
+	case f.isPauseDue && f.handlerCount == 0:
+		f.stopWorkers()
 	case f.isReloadDue && f.handlerCount == 0:
 		f.reloadCursors()
-	case f.ready.isEmpty() || f.isReloadDue && f.reloadBlockerCount == 0:
+	case f.ready.isEmpty() || f.isReloadDue && f.reloadBlockerCount == 0 || f.isPauseDue && !f.member.ownsFollowedShards():
 		return hasNotified
 	default:
 		shard := f.ready.pop()
@@ -563,13 +577,17 @@ func (f *follower) pauseShard(shard *followedShard, delay time.Duration) {
 
 // scheduleReload ends Follow if err cannot or must not be retried.
 func (f *follower) scheduleReload(err error, subject string, failureCount int) {
-	if stop, isStop := errors.AsType[stopError](err); isStop {
-		f.cancel(stop.error)
+	switch stop, isStop := errors.AsType[stopError](err); {
+	case f.isCausedByEnd(err):
 		return
-	}
-	// A redelivered change has the same depth, so its write-back would be refused again.
-	if f.options.LoadCursors == nil || errors.Is(err, ErrWriteLoop) {
-		f.cancel(err)
+	case errors.Is(err, errLeaseExpired): // The handler was not called.
+		f.schedulePause()
+		return
+	case isStop:
+		f.endWithConsumerError(stop.error, subject)
+		return
+	case f.options.LoadCursors == nil || errors.Is(err, ErrWriteLoop): // A redelivered change has the same depth, so its write-back would be refused again.
+		f.endWithConsumerError(err, subject)
 		return
 	}
 	f.errors = append(f.errors, fmt.Errorf("%s: %w", subject, err))
@@ -602,7 +620,7 @@ func (f *follower) reloadCursors() {
 	)
 	f.isReloading = true
 	f.runUnlocked(func() { cursors, err = f.options.LoadCursors(f.ctx) })
-	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, false, false
+	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, f.isPauseDue, false
 	if err != nil {
 		for index := range f.shards {
 			if refusal := f.shards[index].refusal; refusal != nil {
@@ -616,7 +634,7 @@ func (f *follower) reloadCursors() {
 	}
 	f.loadFailureCount = 0
 	for index, shardID := range f.shardIDs {
-		shard := &f.shards[index]
+		shard := f.shards[index]
 		if shard.refusal != nil && getOldestGeneration(cursors[shardID]) <= getOldestGeneration(shard.cursor) {
 			f.cancel(shard.refusal)
 			return
@@ -624,7 +642,7 @@ func (f *follower) reloadCursors() {
 		shard.refusal = nil
 	}
 	for index, shardID := range f.shardIDs {
-		if shard := &f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
+		if shard := f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
 			f.sharesStore = f.sharesStore || shard.cursor != cursors[shardID]
 			if err := f.resetShard(shard, cursors[shardID]); err != nil {
 				f.cancel(err)

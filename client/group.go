@@ -175,9 +175,7 @@ func (t *routingTable) drawGroupAddress(failedAddress string) string {
 }
 
 // followGroup runs a member of options.Group on one cluster until it fails or ctx ends.
-//
-// Each assignment gets a new follower, once the handlers of the last have returned. Changing the shards of a
-// running follower would save one read per kept shard, but assignments change only when members do.
+// Its follower pauses for each assignment.
 func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) error {
 	c.memberCount.Add(1)
 	defer c.memberCount.Add(-1)
@@ -194,13 +192,21 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 		heartbeats.Wait()
 		m.leaveGroup(!errors.Is(context.Cause(ctx), wire.ErrMemberUnreachable))
 	}()
+	f := m.newFollower(ctx, selection, handler)
+	defer f.stop()
+	return m.followAssignments(f.ctx, f, handler)
+}
+
+// followAssignments runs f with the shards of each assignment until it fails or ctx ends.
+func (m *groupMember) followAssignments(ctx context.Context, f *follower, handler func(context.Context, *Batch) error) error {
+	options, selection := m.options, f.selection
 	if !m.waitForAssignment(ctx) {
 		return context.Cause(ctx)
 	}
 	joinedAt := time.Now()
 	for hasLoaded, isAssigned := false, true; isAssigned; isAssigned = m.waitForAssignment(ctx) {
 		for err := errReassigned; errors.Is(err, errReassigned); {
-			shards := m.takeAssignment()
+			shards := f.takeAssignment()
 			if options.OnAssign != nil {
 				options.OnAssign(slices.Clone(shards))
 			}
@@ -212,7 +218,7 @@ func (c *cluster) followGroup(ctx context.Context, options *FollowOptions, selec
 					return err
 				}
 				hasLoaded = true
-				err = m.followShards(ctx, selection, shards, cursors, handler)
+				err = m.followShards(f, shards, cursors)
 			}
 			if err != nil && !errors.Is(err, errReassigned) && !errors.Is(err, errLeaseExpired) {
 				return err
@@ -290,38 +296,69 @@ func (m *groupMember) retryConsumerCall(ctx context.Context, subject string, fai
 	}
 }
 
-// followShards returns errReassigned after the assignment has changed. It lets the running handlers finish first.
-// With StoreCursors it returns errLeaseExpired in place of a handler call, if another member may have the shard.
-func (m *groupMember) followShards(ctx context.Context, selection *diffSelection, shards []uint32, cursors map[uint32]Cursor,
-	handler func(context.Context, *Batch) error) error {
+func (m *groupMember) newFollower(ctx context.Context, selection *diffSelection, handler func(context.Context, *Batch) error) *follower {
 	options := *m.options
-	options.Shards, options.ConsumerName, options.OnHeartbeat = shards, "", m.sendHeartbeatNotification
+	options.ConsumerName, options.OnHeartbeat = "", m.sendHeartbeatNotification
 	if options.LoadCursors != nil || options.StoreCursors {
 		options.LoadCursors = m.loadCursors
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	gate := handlerGate{onClosed: func() { cancel(errReassigned) }}
-	var stopper sync.WaitGroup
-	defer stopper.Wait()
-	defer cancel(nil)
-	stopper.Go(func() {
+	f := newFollower(ctx, m.cluster, &options, selection, func(ctx context.Context, batch *Batch) error { return m.handleBatch(ctx, batch, handler) })
+	f.member = m
+	return f
+}
+
+// takeAssignment is groupMember.takeAssignment, and removes the shards that the member has lost or that have a new lease.
+func (f *follower) takeAssignment() []uint32 {
+	m := f.member
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	earlierLeases := m.listLeases(f.shardIDs)
+	shards := m.takeAssignment()
+	leases := m.listLeases(f.shardIDs)
+	_, isPoll := f.quota.(rpc.BacklogObserver) // A poll session expects a batch of every shard after an assignment.
+	f.removeShards(func(index int) bool {
+		return isPoll || !containsShard(shards, f.shardIDs[index]) || leases[index] != earlierLeases[index]
+	})
+	return shards
+}
+
+// listLeases returns the active lease, or nil, of each of shards.
+func (m *groupMember) listLeases(shards []uint32) []*wire.Lease {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	leases := make([]*wire.Lease, len(shards))
+	for index, shard := range shards {
+		leases[index] = m.leases.GetLease(shard)
+	}
+	return leases
+}
+
+// followShards returns errReassigned after the assignment has changed. It lets the running handlers finish first.
+// With StoreCursors it returns errLeaseExpired in place of a handler call, if another member may have the shard.
+func (m *groupMember) followShards(f *follower, shards []uint32, cursors map[uint32]Cursor) error {
+	if err := f.setShards(shards, cursors); err != nil {
+		return err
+	}
+	if len(m.prefixes) > 0 {
+		m.follower.Store(f)
+		defer m.follower.Store(nil)
+	}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	pauseCause := make(chan error, 1)
+	go func() {
 		select {
 		case <-m.isReassigned:
-			gate.close()
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			f.schedulePause()
+			wait.Notify(f.subscription.wake)
+			pauseCause <- errReassigned
 		case <-ctx.Done():
+			pauseCause <- errLeaseExpired
 		}
-	})
-	f := newFollower(ctx, m.cluster, &options, func(handlerContext context.Context, batch *Batch) error {
-		if isEarlier, isAdmitted := gate.enter(m.ownsFollowedShards); isAdmitted {
-			defer gate.exit(isEarlier)
-		} else {
-			<-ctx.Done()
-		}
-		if ctx.Err() != nil {
-			return StopFollow(context.Cause(ctx))
-		}
-		return m.handleBatch(handlerContext, batch, handler)
-	})
-	f.member = m
-	return f.run(ctx, selection, cursors)
+	}()
+	err := f.runWorkers()
+	cancel()
+	return cmp.Or(err, <-pauseCause)
 }

@@ -36,13 +36,16 @@ func (f *follower) prepareSnapshot(shard *followedShard) bool {
 		return true
 	}
 	shard.isBackingOff = true
+	ctx, cancel := context.WithCancel(f.ctx)
+	shard.cancelCommit = cancel
 	go func() {
-		err := m.commitSnapshotRoot(f.ctx, lease, position)
+		err := m.commitSnapshotRoot(ctx, lease, position)
 		f.runLater(0, func() {
+			defer cancel()
 			shard.isBackingOff = false
 			if err == nil {
 				f.enqueueShard(shard)
-			} else if f.ctx.Err() == nil {
+			} else if ctx.Err() == nil {
 				f.handleReadError(shard, apierror.Convert(err))
 			}
 		})
@@ -62,7 +65,7 @@ func (m *groupMember) commitSnapshotRoot(ctx context.Context, lease *wire.Lease,
 		}
 	}
 	m.mutex.Lock()
-	// After the end of its follower, the receipt could overtake a batch of the next.
+	// After the removal of its shard, the receipt could overtake a batch that follows its return.
 	if ctx.Err() != nil {
 		m.mutex.Unlock()
 		return ctx.Err()

@@ -54,7 +54,13 @@ func testKeptShardIsListed(t *testing.T, loadsCursors bool) {
 			return nil, nil
 		}
 	}
-	options.OnAssign = func(shards []uint32) { assignedShards = shards }
+	options.OnAssign = func(shards []uint32) {
+		assignedShards = shards
+		for index := 0; index < 16 && len(shards) == 1; index++ { // A kept shard gets a batch only if it changes.
+			_, err := store.Put(ctx, []byte{'a' + byte(index)}, []byte("value"))
+			assert.NoError(t, err)
+		}
+	}
 	options.OnHeartbeat = func(staleShards []uint32) {
 		if hasFailed && slices.Equal(staleShards, assignedShards) {
 			cancel()

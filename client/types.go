@@ -285,9 +285,6 @@ type FollowOptions struct {
 	// OnError receives each handler, LoadCursors or internal server error that Follow is about to
 	// retry. If it is nil, they are logged with log/slog.
 	OnError func(err error)
-
-	// behindSinceByShard is shared by the successive followers of one Follow call; see saveLags.
-	behindSinceByShard map[uint32]time.Duration
 }
 
 // Batch is a part of one shard's diff. Store Cursor in place of PreviousCursor in the same
