@@ -69,10 +69,10 @@ func (f *follower) isPushMemoryPooled() bool { return f.options.ReuseBytes && f.
 // replacedBytes is the charge of a push that it replaces.
 func (f *follower) newQueuedPush(changeBytes, fingerprintBytes, replacedBytes int) *queuedPush {
 	addedBytes := changeBytes - replacedBytes
-	if addedBytes > 0 && (f.reservedBytes+addedBytes > followBufferBytes || f.quota != nil && !f.quota.GrowPage(addedBytes)) {
+	if addedBytes > 0 && (f.queuedPushBytes+addedBytes > followBufferBytes || f.quota != nil && !f.quota.GrowPage(addedBytes)) {
 		return nil
 	}
-	f.reservedBytes += addedBytes
+	f.queuedPushBytes += addedBytes
 	var queued *queuedPush
 	if f.isPushMemoryPooled() {
 		queued, _ = getQueuedPushPool(changeBytes).Get().(*queuedPush)
@@ -93,7 +93,7 @@ func (f *follower) recyclePush(queued *queuedPush) {
 }
 
 func (f *follower) releasePushBytes(byteCount int) {
-	f.reservedBytes -= byteCount
+	f.queuedPushBytes -= byteCount
 	if f.quota != nil {
 		f.releaseQuota(byteCount)
 	}
@@ -181,7 +181,7 @@ func (f *follower) deliverPush(w *worker, shard *followedShard) {
 		"shard %d has a push from generation %d that does not continue its reader", reader.shard, queued.FromGeneration)
 	shard.queuedPushes = slices.Delete(shard.queuedPushes, 0, 1)
 	defer f.recyclePush(queued)
-	f.reservedBytes -= queued.chargedBytes
+	f.queuedPushBytes -= queued.chargedBytes
 	if f.quota != nil {
 		defer f.releaseQuota(queued.chargedBytes)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,7 +16,8 @@ import (
 )
 
 const (
-	// followBufferBytes bounds the pages that one Follow has requested and not yet handed to a handler.
+	// followBufferBytes bounds the pages that one Follow has requested and not yet handed to a handler, and separately its queued
+	// pushes, so that neither displaces the other.
 	followBufferBytes = 8 << 20
 	// The backoff between a handler error and the reload of the cursors.
 	initialReloadDelay = 100 * time.Millisecond
@@ -29,6 +29,9 @@ const (
 //
 // A shard has at most one page requested or waiting, and one with a handler. Its reader advances when a
 // page is handed over, and its cursor when the handler has succeeded.
+//
+// Shards get pages and handler calls in the order in which they fell behind or had their last call. The time that a shard
+// spends on a page request counts too, so it gets as many calls as a pushed one.
 type follower struct {
 	cluster      *cluster
 	options      *FollowOptions
@@ -50,8 +53,10 @@ type follower struct {
 	shardIDs []uint32
 	shards   []*followedShard
 	// waiting holds the shards that need a page, and ready those whose page can be handled.
-	waiting, ready shardQueue
-	reservedBytes  int
+	waiting, ready     shardQueue
+	lastSequenceNumber uint64
+	// reservedBytes is the sum over the shards without a running handler call. The page of any other waits for that call, however long it takes.
+	reservedBytes, queuedPushBytes int
 	// callCount is the number of shards that have a call.
 	callCount, handlerCount int
 	window                  readWindow
@@ -101,8 +106,10 @@ type followedShard struct {
 	// isTargetRefused is true from the refusal of a diff to a doorbell's root until the next page, which asks for the current root.
 	isTargetRefused bool
 
-	call          *readCall
-	reservedBytes int
+	// sequenceNumber orders the queues. It is 0 until the shard next needs a page or has a batch.
+	sequenceNumber uint64
+	call           *readCall
+	reservedBytes  int
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
 	// blocksReload is true while the handler call counts in reloadBlockerCount.
@@ -120,27 +127,6 @@ type followedShard struct {
 	shardQuota
 	shardPushes
 	shardSlot
-}
-
-// shardQueue is a FIFO queue that reuses its capacity.
-type shardQueue struct {
-	items []*followedShard
-	head  int
-}
-
-func (q *shardQueue) isEmpty() bool { return q.head == len(q.items) }
-
-func (q *shardQueue) push(shard *followedShard) { q.items = append(q.items, shard) }
-
-func (q *shardQueue) getFirst() *followedShard { return q.items[q.head] }
-
-func (q *shardQueue) pop() *followedShard {
-	shard := q.items[q.head]
-	q.head++
-	if 2*q.head >= len(q.items) {
-		q.items, q.head = slices.Delete(q.items, 0, q.head), 0
-	}
-	return shard
 }
 
 // resetShard discards what was read ahead for shard and continues from a stored cursor.
@@ -187,7 +173,12 @@ func (s *followedShard) hasBatch() bool {
 
 // enqueueShard puts shard into the queues that its state calls for. The state is checked again on removal.
 func (f *follower) enqueueShard(shard *followedShard) {
-	if shard.needsPage() {
+	needsPage := shard.needsPage()
+	if shard.sequenceNumber == 0 && (needsPage || shard.hasBatch()) {
+		f.lastSequenceNumber++
+		shard.sequenceNumber = f.lastSequenceNumber
+	}
+	if needsPage {
 		f.startPushes(shard)
 	}
 	if !shard.isWaiting && shard.needsPage() {
@@ -201,7 +192,9 @@ func (f *follower) enqueueShard(shard *followedShard) {
 }
 
 func (f *follower) reserveBytes(shard *followedShard, byteCount int) {
-	f.reservedBytes += byteCount - shard.reservedBytes
+	if !shard.isHandling {
+		f.reservedBytes += byteCount - shard.reservedBytes
+	}
 	shard.reservedBytes = byteCount
 }
 
@@ -238,11 +231,12 @@ func (f *follower) collectDoorbells() {
 	})
 }
 
-// requestPages starts reads in FIFO order while the buffer and the window have room. While there are
-// pages to handle, it waits until both are half empty, so that many requests share a message.
+// requestPages starts reads while the buffer and the window have room. While there are
+// batches to handle, it waits until both are half empty, so that many requests share a message. The next page of each
+// running handler does not count toward that.
 func (f *follower) requestPages() {
 	pageLimit := f.window.getPageLimit(f.handlerCount)
-	if !f.ready.isEmpty() && (2*f.reservedBytes > followBufferBytes || 2*f.callCount > pageLimit) {
+	if !f.ready.isEmpty() && (2*f.reservedBytes > followBufferBytes || 2*f.callCount > pageLimit+f.handlerCount) {
 		return
 	}
 	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes && f.callCount < pageLimit {
@@ -358,10 +352,12 @@ func (f *follower) runNextJob(w *worker) bool {
 		return hasNotified
 	default:
 		shard := f.ready.pop()
-		shard.isReady = false
-		if shard.hasBatch() && shard.isCallDone {
+		if shard.isReady = false; !shard.hasBatch() {
+			break
+		}
+		if shard.sequenceNumber = 0; shard.isCallDone {
 			f.deliverPage(w, shard)
-		} else if shard.hasBatch() {
+		} else {
 			f.deliverPushes(w, shard)
 		}
 	}
@@ -609,7 +605,7 @@ func (f *follower) finishHandlerCall(shard *followedShard) {
 		f.reloadBlockerCount--
 	}
 	shard.isHandling, shard.blocksReload = false, false
-	f.handlerCount--
+	f.handlerCount, f.reservedBytes = f.handlerCount-1, f.reservedBytes+shard.reservedBytes
 }
 
 // reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.
