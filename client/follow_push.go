@@ -53,8 +53,7 @@ type shardPushes struct {
 	pushState pushState
 	// joinFailureCount counts the joins since the last push or page.
 	joinFailureCount uint8
-	// hasWithheldBatch is true if the reader has advanced without a batch.
-	hasWithheldBatch bool
+	withheldBatch    withheldBatchState
 }
 
 // setPushState mutes or resumes the doorbells, and leaves the subscription in pushOff.

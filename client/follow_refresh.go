@@ -14,41 +14,77 @@ const (
 	minRefreshInterval = time.Minute
 	// Each shard extends the refresh interval by refreshCost, which keeps the empty batches of an HTTP stream below 2 KB/s.
 	refreshCost = 250 * time.Millisecond
+	// retentionCheckInterval bounds the time in which a follower without pushes learns of a lowered retention period.
+	retentionCheckInterval = 5 * time.Second
+)
+
+// withheldBatchState says whether the reader of a shard has advanced without a batch.
+type withheldBatchState uint8
+
+const (
+	batchNotWithheld withheldBatchState = iota
+	batchWithheld
+	// batchDue follows a refresh. The shard's next page or push reaches the handler, even if it is empty.
+	batchDue
 )
 
 // cursorRefresh is the part of a follower that schedules the empty batches.
 type cursorRefresh struct {
 	// refreshTimer runs for refreshInterval, which is 0 while no batch is withheld.
-	refreshTimer    *time.Timer
-	refreshInterval time.Duration
+	refreshTimer        *time.Timer
+	refreshInterval     time.Duration
+	isCheckingRetention bool
 }
 
 // skipProgress reports whether it has advanced shard without a batch, to a target before which no key of the filter was written.
 func (f *follower) skipProgress(shard *followedShard, target *wire.Root, depth uint8, now time.Duration) bool {
-	if shard.hasWithheldBatch {
-		depth = min(depth, shard.callDepth)
-	}
-	if !f.withholdBatch(shard) {
+	if shard.withheldBatch == batchDue || !f.updateRefreshTimer() {
 		return false
 	}
+	if shard.withheldBatch == batchWithheld {
+		depth = min(depth, shard.callDepth)
+	}
+	shard.withheldBatch = batchWithheld
 	shard.reader.from, shard.callDepth = *target, depth
 	shard.recordStoredDiff(target.Position, now)
 	return true
 }
 
-// withholdBatch reports whether the empty batch of shard may wait for the refresh, and if so schedules that.
-func (f *follower) withholdBatch(shard *followedShard) bool {
-	interval := min(max(time.Duration(len(f.shards))*refreshCost, minRefreshInterval), wire.GetMaxCursorDelay(f.cluster.pushes.getRetention()))
-	if interval < f.refreshInterval { // The retention period has been lowered.
+func (f *follower) getRefreshInterval() time.Duration {
+	return min(max(time.Duration(len(f.shards))*refreshCost, minRefreshInterval), wire.GetMaxCursorDelay(f.cluster.pushes.getRetention()))
+}
+
+// updateRefreshTimer reports whether an empty batch may wait for the refresh, and if so schedules that.
+func (f *follower) updateRefreshTimer() bool {
+	interval := f.getRefreshInterval()
+	mayWait := interval >= wire.MinProgressInterval
+	if interval < f.refreshInterval || mayWait && f.refreshInterval == 0 { // The first applies if the retention period has been lowered.
 		f.scheduleRefresh(interval)
 	}
-	if interval < wire.MinProgressInterval {
-		return false
+	if mayWait && !f.isCheckingRetention {
+		f.isCheckingRetention = true
+		f.runLater(retentionCheckInterval, f.checkRetention)
 	}
-	if shard.hasWithheldBatch = true; f.refreshInterval == 0 {
-		f.scheduleRefresh(interval)
+	return mayWait
+}
+
+// checkRetention repeats itself while a batch is withheld. Only pushes and the topology have the retention period.
+func (f *follower) checkRetention() {
+	if f.isCheckingRetention = f.refreshInterval > 0 && f.ctx.Err() == nil; !f.isCheckingRetention {
+		return
 	}
-	return true
+	f.runLater(retentionCheckInterval, f.checkRetention)
+	if len(f.pushSubscriptions) > 0 || f.refreshInterval <= retentionCheckInterval {
+		return
+	}
+	go func() {
+		<-f.cluster.client.refreshTopology()
+		f.runLater(0, func() {
+			if f.getRefreshInterval() < f.refreshInterval {
+				f.scheduleRefresh(0)
+			}
+		})
+	}()
 }
 
 func (f *follower) scheduleRefresh(interval time.Duration) {
@@ -62,21 +98,20 @@ func (f *follower) stopRefresh() {
 	}
 }
 
-// refreshCursors takes the mutex. It leaves a shard that is behind to the next refresh, since the diff that it waits for may be withheld too.
+// refreshCursors makes each withheld batch due, and takes the mutex. It repeats itself until the handler has had them all, since a
+// queued push can be discarded.
 func (f *follower) refreshCursors() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.refreshInterval = 0
 	for index := 0; index < len(f.shards) && f.ctx.Err() == nil; index++ {
 		shard := f.shards[index]
-		if !shard.hasWithheldBatch {
+		if shard.withheldBatch == batchNotWithheld {
 			continue
 		}
-		if len(shard.queuedPushes) > 0 {
-			shard.queuedPushes[0].Kind = wire.PushDiff
-		} else if shard.call != nil || shard.isFailed || shard.hasUnreadChanges() {
-			f.withholdBatch(shard)
-		} else {
+		shard.withheldBatch = batchDue
+		f.updateRefreshTimer()
+		if shard.call == nil && !shard.isFailed && !shard.hasUnreadChanges() {
 			from := &shard.reader.from
 			f.queuePush(shard, &wire.Push{Kind: wire.PushDiff, Depth: shard.callDepth, FromGeneration: from.Generation, To: *from}, getMonotonicTime())
 			f.enqueueShard(shard)
@@ -96,7 +131,7 @@ func (f *follower) listIdleShards() (shards []uint32, generations []uint64) {
 	for index, shardID := range f.shardIDs {
 		// A pushed shard can be idle before its first progress.
 		shard := f.shards[index]
-		if isIdle := shard.hasWithheldBatch || shard.pushState == pushActive; isIdle && !shard.isBehind && confirmed.hasShard(shardID) {
+		if isIdle := shard.withheldBatch != batchNotWithheld || shard.pushState == pushActive; isIdle && !shard.isBehind && confirmed.hasShard(shardID) {
 			shards, generations = append(shards, shardID), append(generations, getOldestGeneration(shard.cursor))
 		}
 	}

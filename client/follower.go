@@ -138,7 +138,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 		return err
 	}
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
-	shard.reader.acceptsEarlierTarget, shard.hasWithheldBatch = true, false
+	shard.reader.acceptsEarlierTarget, shard.withheldBatch = true, batchNotWithheld
 	f.adoptSlot(shard, cursor)
 	f.replaceSnapshot(shard)
 	shard.markBehind(getMonotonicTime())
@@ -466,7 +466,7 @@ func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, d
 // handleBatch calls the handler with w.batch and the changes of page, and records the result.
 func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1.PageReadResult, startedAt time.Duration) {
 	cursor, target, isDone := w.batch.Cursor, w.batch.Position, w.batch.Done
-	shard.isHandling, shard.hasWithheldBatch = true, false
+	shard.isHandling, shard.withheldBatch = true, batchNotWithheld
 	f.handlerCount, f.lastHandlerCallAt = f.handlerCount+1, startedAt
 	f.enqueueShard(shard)
 	f.requestPages()
