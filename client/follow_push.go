@@ -137,8 +137,10 @@ func (f *follower) joinEarly(shard *followedShard) {
 }
 
 // deferJoin pauses shard until the follower's next retry. The joins of all such shards then share a message.
+// Its replicas may have moved, so it refreshes the topology, as a page does that each of them has failed.
 func (f *follower) deferJoin(shard *followedShard) {
 	if len(f.deferredShards) == 0 {
+		f.cluster.client.refreshTopology()
 		f.runLater(wait.AddJitter(joinRetryDelay), func() {
 			shards := f.deferredShards
 			f.deferredShards = nil

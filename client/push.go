@@ -394,7 +394,11 @@ func (h *pushHub) isSilent(stream *pushStream, now time.Time) bool {
 		return false
 	}
 	socket := h.cluster.client.pool.GetSocket(stream.address)
-	return !rpc.HasUnreadBytes(socket) && delay > rpc.GetMinTimeout(socket)
+	if rpc.HasUnreadBytes(socket) || delay <= rpc.GetMinTimeout(socket) {
+		return false
+	}
+	// On a slow link a message takes longer than that, and heartbeats queue behind it. exchange.handleTick has the same exception.
+	return !rpc.HasReceivedWithin(socket, max(maxHeartbeatDelay, rpc.GetMinTimeout(socket)))
 }
 
 // areAllStreamsOverdue is false unless several have subscriptions.
@@ -486,10 +490,11 @@ func (h *pushHub) probeNode(nodeID uint32, probe *rootdiffv1.PageRead) {
 	_ = stream.enqueue(nil, call) // A stream that has failed needs no probe.
 }
 
-// avoidPageReplica makes the next pages and pushes of shard come from the replica after nodeID.
+// avoidPageReplica makes the next pages and pushes of shard come from the replica after nodeID. It never prefers nodeID itself, which
+// may have lost the shard.
 func (c *cluster) avoidPageReplica(shard, nodeID uint32) {
 	replicas := c.routing.Load().getReplicas(shard)
-	if len(replicas) > 0 {
+	if len(replicas) > 1 {
 		c.setFallbackReplica(fallbackKey{shard, pageLane}, replicas[c.getIndexAfter(shard, nodeID)%len(replicas)])
 	}
 }
