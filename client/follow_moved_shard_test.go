@@ -62,3 +62,20 @@ func TestSparseFollowerFindsAMovedShard(t *testing.T) {
 func TestFollowerLeavesAFallbackReplicaThatHasLostItsShard(t *testing.T) {
 	followMovedShards(t, 1, FollowOptions{})
 }
+
+// follow-6
+func TestJoinProbesANodeThatIsDown(t *testing.T) {
+	runVirtualCluster(t, 1, func(t *testing.T, fake *fakeCluster) {
+		cluster, err := fake.newClient(t, Config{}).getCluster(t.Context())
+		require.NoError(t, err)
+		restarted := cluster.getNode(1)
+		restarted.mutex.Lock()
+		restarted.downError = apierror.New(apierror.Unavailable, "injected")
+		restarted.mutex.Unlock()
+		for _, expectedNodeID := range []uint32{2, 1} {
+			route, _ := cluster.pushes.selectRoute(0, SlotID{})
+			require.Equal(t, expectedNodeID, route.nodeID)
+			time.Sleep(probeTimeout)
+		}
+	})
+}

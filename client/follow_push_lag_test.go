@@ -9,7 +9,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
-// These tests drive one shard without a cluster, while its handler has the diff to handledGeneration (client-3).
+// These tests drive one shard without a cluster, while its handler has the diff to handledGeneration (client-3, follow-3).
 const handledGeneration = 10
 
 func buildRootAt(generation uint64) wire.Root {
