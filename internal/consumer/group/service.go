@@ -49,9 +49,17 @@ func NewService(term context.Context, leader metadata.Leader, listCommitted func
 		newestUnixMs = max(newestUnixMs, record.ContactUnixMs)
 	}
 	clock := metadata.NewClock(newestUnixMs, time.Now())
-	coordinator := NewCoordinator(records, leader.GetState().GetForcedVersion(), clock.GetOrigin())
+	coordinator := NewCoordinator(records, getForcedVersion(leader.GetState()), clock.GetOrigin())
 	coordinator.isUnconfirmed = true // An earlier term may have ended before it saved the effects of the confirmation, so runLocked repeats them.
 	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: coordinator}
+}
+
+// getForcedVersion ignores a recovery before format version 5. No record accounts for it, although the groups have run since.
+func getForcedVersion(state *peerpb.ClusterState) uint64 {
+	if state == nil || state.IsUnconfirmed == nil {
+		return 0
+	}
+	return state.ForcedVersion
 }
 
 // runLocked passes action the time of the term.

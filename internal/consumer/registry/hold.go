@@ -37,7 +37,7 @@ func (t *transaction) placeHold(name string, limitMs uint64) error {
 		old := t.holds[index]
 		hold.Id, hold.EffectiveUnixMs = old.Id, min(hold.EffectiveUnixMs, max(old.EffectiveUnixMs, t.nowUnixMs-int64(old.LimitMs)))
 		t.holds[index] = hold
-	case !t.hasConsumer(name) && !t.state.IsUnconfirmed:
+	case !t.hasConsumer(name) && !t.state.GetIsUnconfirmed():
 		return apierror.New(apierror.NotFound, `consumer %q has never reported; see "rootdiff consumer list"`, name)
 	case len(t.holds) >= maxHoldCount:
 		return apierror.New(apierror.TooLarge, "the cluster has its limit of %d holds", maxHoldCount)
@@ -49,7 +49,7 @@ func (t *transaction) placeHold(name string, limitMs uint64) error {
 				t.putRecord(r)
 			}
 		}
-		if t.state.IsUnconfirmed {
+		if t.state.GetIsUnconfirmed() {
 			t.putRecord(newLostSlotRecord(name, t.state.Config.ShardCount))
 		}
 	}

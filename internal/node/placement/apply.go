@@ -70,7 +70,7 @@ func (a *Agent) runApplyLoop() {
 func mustSave(saved, state *peerpb.ClusterState, self uint32) bool {
 	if saved.GetVersion() <= foundingVersion || len(saved.Shards) != len(state.Shards) || state.Metadata.Version > saved.Version ||
 		state.Tokens.GetVersion() > saved.Version || !proto.Equal(saved.Config, state.Config) ||
-		saved.FormatVersion != state.FormatVersion || saved.IsUnconfirmed != state.IsUnconfirmed {
+		saved.FormatVersion != state.FormatVersion || saved.GetIsUnconfirmed() != state.GetIsUnconfirmed() {
 		return true
 	}
 	// A recovery continues from the newest copy that a survivor has saved.

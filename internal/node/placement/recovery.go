@@ -377,7 +377,7 @@ func (r *recovery) forceGroups(ctx context.Context, s *survey, plans []*groupPla
 func (r *recovery) buildResponse(s *survey, remaining []*groupPlan) *rootdiffv1.RecoverResponse {
 	response := &rootdiffv1.RecoverResponse{
 		LostNodeIds:   slices.DeleteFunc(uniteIDs(r.request.LostNodeIds), func(id uint32) bool { return slices.Contains(r.replacedIDs, id) }),
-		SilentNodeIds: s.selectSilentIDs(s.listMemberIDs()), IsMetadataUnconfirmed: s.state.IsUnconfirmed,
+		SilentNodeIds: s.selectSilentIDs(s.listMemberIDs()), IsMetadataUnconfirmed: s.state.GetIsUnconfirmed(),
 	}
 	reports := map[multiraft.GroupID]*rootdiffv1.GroupRecovery{}
 	for group, plan := range r.forced {

@@ -58,7 +58,8 @@ func convertInspection(group *multiraft.Inspection) *peerpb.ReplicaInspection {
 		OwnTerm: group.OwnTerm, OwnCommitIndex: group.OwnCommitIndex,
 	}
 	if !group.ConfirmedAt.IsZero() {
-		replica.ConfirmedUnixMs = group.ConfirmedAt.UnixMilli()
+		// The wall time of ConfirmedAt has any error that the clock had when the process started.
+		replica.ConfirmedUnixMs = time.Now().Add(-time.Since(group.ConfirmedAt)).UnixMilli()
 	}
 	for _, pending := range group.PendingConfigurations {
 		replica.PendingConfigurations = append(replica.PendingConfigurations, convertConfiguration(pending))
@@ -143,7 +144,7 @@ func (m *machine) SkipTo(_, index uint64) error {
 		state.Holds = &peerpb.HoldSet{}
 	}
 	state.Version, state.ForcedVersion, state.Tokens.Version, state.Holds.Version = index, index, index, index
-	state.IsUnconfirmed = true
+	state.IsUnconfirmed = new(true)
 	for _, record := range state.Nodes {
 		record.Version = index
 	}
@@ -201,8 +202,9 @@ func (l *leader) recordRecovery(ctx context.Context, order *peerpb.RecoveryOrder
 func (d *draft) recordForcedShard(group *peerpb.ForcedGroup) {
 	record := d.editPlacement(group.Group)
 	// An interrupted recovery has recorded the same replica, when the record still told whether readers waited for the standby site.
+	// The replica's log then still ends before that gap does.
 	hadStandbyCopy := record.HasStandbyCopy || slices.ContainsFunc(record.Gaps, func(gap *peerpb.GenerationGap) bool {
-		return gap.KeepsStandbyRoots && gap.ReplicaId == group.ReplicaId && gap.AfterGeneration == group.CommitIndex
+		return gap.KeepsStandbyRoots && gap.ReplicaId == group.ReplicaId && group.LastIndex < gap.BeforeGeneration
 	})
 	record.HasStandbyCopy = record.HasStandbyCopy && d.Config.StandbySite != ""
 	if !isHostedOn(record, group.NodeId) {

@@ -56,7 +56,7 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 	}
 	a.pollReports(ctx, reports, ids, nil)
 	response := buildStatus(state, reports, request.AllShards)
-	if state.IsUnconfirmed {
+	if state.GetIsUnconfirmed() {
 		response.Problems = append(response.Problems, wire.UnconfirmedMetadataNotice)
 	}
 	if l != nil {

@@ -24,7 +24,9 @@ func (s adminService) ConfirmMetadata(ctx context.Context, request *rootdiffv1.C
 
 func (l *leader) confirmMetadata(ctx context.Context, _ *rootdiffv1.ConfirmMetadataRequest) (*rootdiffv1.ConfirmMetadataResponse, error) {
 	err := l.mutate(ctx, func(d *draft) error {
-		d.isChanged, d.IsUnconfirmed = d.isChanged || d.IsUnconfirmed, false
+		if d.GetIsUnconfirmed() {
+			d.IsUnconfirmed, d.isChanged = new(false), true
+		}
 		return nil
 	})
 	if err != nil {

@@ -49,8 +49,9 @@ type ClusterState struct {
 	FormerShardCounts []uint32 `protobuf:"varint,31,rep,packed,name=former_shard_counts,json=formerShardCounts,proto3" json:"former_shard_counts,omitempty"`
 	// The version at which the metadata group was last forced, or 0. Every record has at least this version.
 	ForcedVersion uint64 `protobuf:"varint,40,opt,name=forced_version,json=forcedVersion,proto3" json:"forced_version,omitempty"`
-	// True from that force until an operator confirms the metadata, which may lack any of its latest changes.
-	IsUnconfirmed bool `protobuf:"varint,41,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	// True from that force until an operator confirms the metadata, which may lack any of its latest changes. It is absent if the
+	// last force was before format version 5, in which the group records did not account for it.
+	IsUnconfirmed *bool `protobuf:"varint,41,opt,name=is_unconfirmed,json=isUnconfirmed,proto3,oneof" json:"is_unconfirmed,omitempty"`
 	// The version at which the primary site last changed, or 0.
 	PrimarySiteVersion uint64 `protobuf:"varint,45,opt,name=primary_site_version,json=primarySiteVersion,proto3" json:"primary_site_version,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -200,8 +201,8 @@ func (x *ClusterState) GetForcedVersion() uint64 {
 }
 
 func (x *ClusterState) GetIsUnconfirmed() bool {
-	if x != nil {
-		return x.IsUnconfirmed
+	if x != nil && x.IsUnconfirmed != nil {
+		return *x.IsUnconfirmed
 	}
 	return false
 }
@@ -3179,7 +3180,7 @@ var File_internal_protocol_peerpb_placement_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xc6\x06\n" +
+	"(internal/protocol/peerpb/placement.proto\x12\x10rootdiff.peer.v2\x1a\x1bapi/rootdiff/v1/admin.proto\x1a\x1capi/rootdiff/v1/expiry.proto\x1a\x1capi/rootdiff/v1/groups.proto\x1a\x1dapi/rootdiff/v1/replica.proto\x1a#internal/protocol/peerpb/slot.proto\x1a$internal/protocol/peerpb/group.proto\x1a'internal/protocol/peerpb/recovery.proto\"\xde\x06\n" +
 	"\fClusterState\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -3198,9 +3199,10 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\fexpiry_rules\x18< \x03(\v2\x17.rootdiff.v1.ExpiryRuleR\vexpiryRules\x12!\n" +
 	"\fversion_base\x18\x1e \x01(\x04R\vversionBase\x12.\n" +
 	"\x13former_shard_counts\x18\x1f \x03(\rR\x11formerShardCounts\x12%\n" +
-	"\x0eforced_version\x18( \x01(\x04R\rforcedVersion\x12%\n" +
-	"\x0eis_unconfirmed\x18) \x01(\bR\risUnconfirmed\x120\n" +
-	"\x14primary_site_version\x18- \x01(\x04R\x12primarySiteVersionJ\x04\b\f\x10\r\"\xe3\x02\n" +
+	"\x0eforced_version\x18( \x01(\x04R\rforcedVersion\x12*\n" +
+	"\x0eis_unconfirmed\x18) \x01(\bH\x00R\risUnconfirmed\x88\x01\x01\x120\n" +
+	"\x14primary_site_version\x18- \x01(\x04R\x12primarySiteVersionB\x11\n" +
+	"\x0f_is_unconfirmedJ\x04\b\f\x10\r\"\xe3\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
@@ -3696,6 +3698,7 @@ func file_internal_protocol_peerpb_placement_proto_init() {
 	file_internal_protocol_peerpb_slot_proto_init()
 	file_internal_protocol_peerpb_group_proto_init()
 	file_internal_protocol_peerpb_recovery_proto_init()
+	file_internal_protocol_peerpb_placement_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[11].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[13].OneofWrappers = []any{}
 	file_internal_protocol_peerpb_placement_proto_msgTypes[29].OneofWrappers = []any{}
