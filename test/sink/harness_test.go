@@ -43,7 +43,7 @@ func startDatabase(t testing.TB) *database {
 	require.NoError(t, err)
 	userID, _ := strconv.Atoi(account.Uid)
 	groupID, _ := strconv.Atoi(account.Gid)
-	directory, err := os.MkdirTemp("", "postgres")
+	directory, err := os.MkdirTemp("/tmp", "postgres") // The user postgres may have no access to TMPDIR.
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(directory) })
 	require.NoError(t, os.Chown(directory, userID, groupID))
