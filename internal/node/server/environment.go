@@ -21,9 +21,10 @@ type Environment struct {
 	// Listen opens a TCP listener on address (host:port). Its connections implement CloseWrite and syscall.Conn.
 	Listen func(address string) (net.Listener, error)
 	Dial   rpc.Dialer
-	// Host and GetDirectoryID, which may be nil, are as in raftlog.Config.
+	// Host, GetDirectoryID and GetFileSize, which may be nil, are as in raftlog.Config.
 	Host           raftlog.HostIdentity
 	GetDirectoryID func(path string) string
+	GetFileSize    func(path string) (int64, error)
 	// ReadCPUTimes, which may be nil, lets catch-ups use the idle cores.
 	ReadCPUTimes func() (admission.CPUTimes, error)
 }
@@ -33,5 +34,5 @@ func newSystemEnvironment(sourceAddress net.IP) *Environment {
 	listen := func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
 	return &Environment{FS: vfs.Default, ExchangePaths: exchangePaths, ResizeFile: resizeFile,
 		Listen: listen, Dial: rpc.NewDialer(sourceAddress), Host: readHostIdentity(), GetDirectoryID: getDirectoryID,
-		ReadCPUTimes: readCPUTimes}
+		GetFileSize: raftlog.GetSystemFileSize, ReadCPUTimes: readCPUTimes}
 }

@@ -42,6 +42,18 @@ func (n *node) runMaintenance(ctx context.Context) {
 	}
 }
 
+// runLogRestoration writes deleted log files again until ctx ends. A sync checks only the file of its own frame.
+func (n *node) runLogRestoration(ctx context.Context) {
+	for wait.Sleep(ctx, maintenanceInterval) {
+		err := n.log.RestoreMissingFiles()
+		if err != nil && n.log.GetFailure() != nil {
+			n.handleLogFailure(err)
+		} else if err != nil {
+			n.logger.Warn("could not check that the log files exist", "error", err)
+		}
+	}
+}
+
 // loadCertificates waits while the certificate is not yet valid, as when the clock has not been set after a boot.
 func (n *node) loadCertificates(ctx context.Context) (err error) {
 	warning := rate.Sometimes{Interval: time.Minute}

@@ -133,6 +133,7 @@ func runNode(parent context.Context, config Config) (err error) {
 		n.logger.Info("node started", "grpc_address", config.AdvertiseAddress, "http_address", config.getAdvertisedHTTPAddress())
 		go n.runHealth(ctx)
 		go n.runLogScrub(ctx)
+		go n.runLogRestoration(ctx)
 		n.runMaintenance(ctx)
 	}
 	switch {
@@ -234,7 +235,7 @@ func (n *node) start(ctx context.Context) (err error) {
 func (n *node) openLog(hadIdentity bool) (err error) {
 	environment := n.config.Environment
 	n.log, err = raftlog.Open(raftlog.Config{
-		FS: n.fs, Directory: n.getPath(logDirectory), Logger: n.logger, IsDiskLow: n.isDiskLow,
+		FS: n.fs, Directory: n.getPath(logDirectory), Logger: n.logger, IsDiskLow: n.isDiskLow, GetFileSize: environment.GetFileSize,
 		MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity, environment.Host.BootID), Host: environment.Host, GetDirectoryID: environment.GetDirectoryID,
 		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})

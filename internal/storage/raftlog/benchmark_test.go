@@ -20,7 +20,7 @@ const (
 // newBenchmarkConfig puts the log in TMPDIR, which must be on the disk to measure.
 func newBenchmarkConfig(b *testing.B) Config {
 	directory := b.TempDir()
-	return Config{Directory: filepath.Join(directory, "log"), MarkerPath: filepath.Join(directory, "marker")}
+	return Config{Directory: filepath.Join(directory, "log"), MarkerPath: filepath.Join(directory, "marker"), GetFileSize: GetSystemFileSize}
 }
 
 // appendRoundRobin appends entries to all groups in turn, while proceed returns

@@ -46,6 +46,8 @@ type Config struct {
 	// FS holds Directory. The default is vfs.Default.
 	FS        vfs.FS
 	Directory string
+	// GetFileSize returns the size of a file of FS, and runs after each sync. The default calls FS.Stat.
+	GetFileSize func(path string) (int64, error)
 	// MarkerFS holds MarkerPath. The default is FS.
 	MarkerFS vfs.FS
 	// MarkerPath names the sync marker: a file outside the data directory, on
@@ -89,6 +91,9 @@ func (config Config) applyDefaults() Config {
 	config.CacheBytes = cmp.Or(config.CacheBytes, failpoint.SelectLimit[int64](32<<20, 256<<10))
 	config.MaxFileBytes = cmp.Or(config.MaxFileBytes, failpoint.SelectLimit[int64](64<<20, 512<<10))
 	config.RetentionBytes = cmp.Or(config.RetentionBytes, failpoint.SelectLimit[int64](512<<20, 2<<20))
+	if config.GetFileSize == nil {
+		config.GetFileSize = func(path string) (int64, error) { return getSizeByStat(config.FS, path) }
+	}
 	if config.GetDirectoryID == nil {
 		config.GetDirectoryID = func(string) string { return "" }
 	}

@@ -34,8 +34,8 @@ const (
 	directFileDivisor = 16
 )
 
-// logFile is an open file of the log. It is immutable once it is in Log.files, except that replaceFile changes
-// handle while it holds maintenanceMutex, syncMutex and readMutex.
+// logFile is an open file of the log. It is immutable once it is in Log.files, except that replaceFileLocked changes
+// handle while it holds syncMutex, handleMutex and readMutex.
 type logFile struct {
 	handle vfs.File
 	// appender, unless nil, writes the frames. syncMutex guards it.

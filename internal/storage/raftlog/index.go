@@ -42,7 +42,9 @@ func (log *Log) writeNextIndex() error {
 		return nil
 	}
 	log.indexedNumber = due[0].number
+	log.handleMutex.Lock()
 	index, err := due[0].takeIndex()
+	log.handleMutex.Unlock()
 	if errors.Is(err, ErrDamaged) {
 		return log.recordFailure(fmt.Errorf("file %d: %w", due[0].number, err))
 	} else if err != nil {

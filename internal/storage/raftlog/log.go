@@ -16,7 +16,7 @@ import (
 
 // Log is an open write-ahead log. It is safe for concurrent use.
 //
-// Lock order: maintenanceMutex, syncMutex, readMutex, mutex, Group.mutex. The
+// Lock order: maintenanceMutex, syncMutex, handleMutex, readMutex, mutex, Group.mutex. The
 // last two are never held during I/O or callbacks.
 type Log struct {
 	config        Config
@@ -47,6 +47,9 @@ type Log struct {
 
 	// markerRecordMutex serialises the writes of markerRecord.
 	markerRecordMutex sync.Mutex
+
+	// handleMutex keeps the replacement of a file from overlapping with its indexing or release.
+	handleMutex sync.Mutex
 
 	// readMutex is read-locked during entry reads, and locked to close a file.
 	readMutex sync.RWMutex
@@ -271,6 +274,9 @@ func (log *Log) Close() (err error) {
 			log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
 			log.mutex.Unlock()
 			err = log.syncPendingLocked()
+		}
+		if err == nil {
+			err = log.restoreFilesLocked()
 		}
 		_ = log.recordFailure(ErrClosed)
 		err = errors.Join(err, log.closeFiles())

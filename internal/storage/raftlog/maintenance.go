@@ -195,11 +195,13 @@ func (log *Log) releaseFiles() error {
 }
 
 func (log *Log) releaseFile(file *logFile) error {
+	log.handleMutex.Lock()
 	log.readMutex.Lock()
 	log.mutex.Lock()
 	log.files = slices.Delete(log.files, 0, 1)
 	log.mutex.Unlock()
 	log.readMutex.Unlock()
+	log.handleMutex.Unlock()
 
 	fs, path := log.config.FS, log.getPath(file.number, logSuffix)
 	info, err := file.handle.Stat()

@@ -37,17 +37,21 @@ func (log *Log) VerifyFile(minNumber uint64) (number uint64, err error) {
 
 	log.maintenanceMutex.Lock()
 	defer log.maintenanceMutex.Unlock()
-	err = log.replaceFile(file)
+	log.syncMutex.Lock()
+	err = log.replaceFileLocked(file, damage)
+	log.syncMutex.Unlock()
 	if errors.Is(err, ErrDamaged) && log.GetFailure() == nil {
 		if releaseErr := log.releaseDamagedFile(file); releaseErr != nil {
 			return file.number, log.recordFailure(fmt.Errorf("file %d: %w", file.number, errors.Join(err, releaseErr, log.removeIndex(file.number))))
 		}
+		log.warnOfReplacement(file, damage)
 		err = nil
 	}
-	if err == nil {
-		log.config.Logger.Warn("replaced a damaged or deleted log file with an intact copy", "path", log.getPath(file.number, logSuffix), "error", damage)
-	}
 	return file.number, err
+}
+
+func (log *Log) warnOfReplacement(file *logFile, damage error) {
+	log.config.Logger.Warn("replaced a damaged or deleted log file with an intact copy", "path", log.getPath(file.number, logSuffix), "error", damage)
 }
 
 // findDurableRange returns the first file with a number of at least minNumber, or nil, and the end of its durable frames.
@@ -86,10 +90,10 @@ func (log *Log) verifyStoredFile(file *logFile, endOffset int64) error {
 	return verifyFrames(file, handle, endOffset)
 }
 
-// replaceFile copies the open handle of file to a new file at its path. Frames wait meanwhile. It requires maintenanceMutex.
-func (log *Log) replaceFile(file *logFile) error {
-	log.syncMutex.Lock()
-	defer log.syncMutex.Unlock()
+// replaceFileLocked copies the open handle of file to a new file at its path, which has damage. It requires syncMutex.
+func (log *Log) replaceFileLocked(file *logFile, damage error) error {
+	log.handleMutex.Lock()
+	defer log.handleMutex.Unlock()
 	current, endOffset := log.findDurableRange(file.number)
 	if err := log.GetFailure(); err != nil || current != file {
 		return err
@@ -109,6 +113,7 @@ func (log *Log) replaceFile(file *logFile) error {
 	if err != nil {
 		return log.recordFailure(fmt.Errorf("replace log file %d: %w", file.number, err))
 	}
+	log.warnOfReplacement(file, damage)
 	return nil
 }
 

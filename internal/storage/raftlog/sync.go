@@ -50,6 +50,9 @@ func (log *Log) syncPendingLocked() error {
 
 	if needsWrite {
 		err = log.writeFrame(&frame, file, sealed)
+		if err == nil {
+			err = log.confirmFramePath(file, sealed)
+		}
 		if err != nil {
 			err = log.recordFailure(err)
 		}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package raftlog
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// GetSystemFileSize is Config.GetFileSize for vfs.Default.
+func GetSystemFileSize(path string) (int64, error) { return getSizeByStat(vfs.Default, path) }
