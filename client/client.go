@@ -68,6 +68,8 @@ type Client struct {
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
+	// isClosing refuses asynchronous writes. It is read under the mutex of the queue that would take one, and a flush locks all of those.
+	isClosing atomic.Bool
 	// cluster is nil until the first topology arrives, and then never changes.
 	cluster     atomic.Pointer[cluster]
 	completions completionQueue
@@ -110,20 +112,34 @@ func New(config Config) (*Client, error) {
 	return c, nil
 }
 
-// Close flushes the asynchronous writes for at most Config.Timeout, then fails every pending call and
-// releases the connections. It returns the error of that Flush. A callback must not call it.
+// Close flushes the asynchronous writes, and those that their callbacks add, for at most Config.Timeout, and refuses later
+// ones. It returns nil only if every accepted write without a callback is saved. It then fails every pending call, and releases
+// the connections once all group members have left. A callback must not call it.
 func (c *Client) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), c.config.Timeout)
 	defer cancel()
+	_ = c.flushWriters(ctx, (*shardWriter).hasAsynchronousWrites) // The second flush repeats the error.
+	c.isClosing.Store(true)
 	err := c.flushWriters(ctx, (*shardWriter).hasAsynchronousWrites)
 	c.refreshMutex.Lock()
 	c.cancel(errClosed)
 	c.refreshMutex.Unlock()
-	if current := c.cluster.Load(); current != nil {
+	current := c.cluster.Load()
+	if current != nil {
 		current.close(errClosed)
 		current.waitForMembers()
 	}
-	c.pool.Close()
+	if current == nil || current.memberCount.Load() == 0 {
+		c.pool.Close()
+		return err
+	}
+	// A member leaves after its last handler call, which may be the caller.
+	go func() {
+		for current.memberCount.Load() > 0 {
+			current.waitForMembers()
+		}
+		c.pool.Close()
+	}()
 	return err
 }
 

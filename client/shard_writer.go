@@ -83,6 +83,9 @@ func (w *shardWriter) hasAsynchronousWrites() bool {
 func (w *shardWriter) add(operations []Operation, option *WriteOption, pending transaction, now time.Duration, isFromCallback bool) (bool, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if pending.waiter == nil && w.cluster.client.isClosing.Load() {
+		return false, errClosed
+	}
 	err := w.checkOpen()
 	if err != nil || !w.hasBufferRoom(operations, pending.waiter == nil && !isFromCallback) {
 		return false, err

@@ -65,7 +65,7 @@ func (e *exchange) stageWrite(writer *shardWriter, link *intakeLink, operations 
 		return false
 	}
 	isRoomy := cluster.client.bufferedBytes.Load()+cluster.client.completions.queuedBytes.Load() < maxBufferedBytes
-	if pending.waiter != nil || !isRoomy || intake.isClosed || sumOperationBytes(operations) > maxStagedWriteBytes || cluster.getError() != nil {
+	if pending.waiter != nil || !isRoomy || intake.isClosed || sumOperationBytes(operations) > maxStagedWriteBytes || cluster.client.isClosing.Load() {
 		e.moveWrites()
 		link.CompareAndSwap(e, nil)
 		return false
