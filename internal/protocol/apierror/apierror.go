@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
@@ -94,9 +93,10 @@ type Error struct {
 	IsMisdirected bool
 }
 
-// New returns an Error with a formatted message.
+// New returns an Error with a formatted message of bounded size. It may replace elements of arguments.
 func New(code Code, format string, arguments ...any) *Error {
-	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+	abbreviateArguments(arguments)
+	return &Error{Code: code, Message: shortenMessage(fmt.Sprintf(format, arguments...))}
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
@@ -119,16 +119,6 @@ func (e *Error) GRPCStatus() *status.Status {
 	}
 	detailed, _ := status.New(grpcCode, shortenMessage(e.Message)).WithDetails(info)
 	return detailed
-}
-
-// shortenMessage keeps both ends of message. A status carries it twice, percent-encoded and in base64, and many gRPC
-// libraries accept only 8 KiB of metadata.
-func shortenMessage(message string) string {
-	const endBytes = 640
-	if len(message) <= 2*endBytes {
-		return message
-	}
-	return strings.ToValidUTF8(message[:endBytes]+"..."+message[len(message)-endBytes:], "")
 }
 
 // Convert classifies a non-nil error: an Error in its chain, a gRPC status, a context error

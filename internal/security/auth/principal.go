@@ -71,8 +71,11 @@ func (p Principal) CheckRight(right Rights) error {
 	return nil
 }
 
-// CheckKey returns permission_denied unless p has right on key.
+// CheckKey returns permission_denied unless p has right on key, or too_large for an oversized key.
 func (p Principal) CheckKey(right Rights, key []byte) error {
+	if len(key) > wire.MaxKeyBytes {
+		return wire.ValidateKey(key)
+	}
 	if !keyspace.MatchesKey(p.Prefixes, key) {
 		return apierror.New(apierror.PermissionDenied, "credential %q is limited to prefixes %q, which exclude key %q", p.Name, p.Prefixes, key)
 	}
@@ -98,8 +101,11 @@ func (p Principal) CheckOperations(operations []wire.Operation) error {
 	return p.CheckRight(Write)
 }
 
-// CheckFilter returns permission_denied unless p has right on every key that filter matches.
+// CheckFilter returns permission_denied unless p has right on every key that filter matches, or too_large for an oversized filter.
 func (p Principal) CheckFilter(right Rights, filter [][]byte) error {
+	if err := wire.ValidatePrefixes(filter); err != nil {
+		return err
+	}
 	if !keyspace.CoversFilter(p.Prefixes, filter) {
 		return apierror.New(apierror.PermissionDenied, "credential %q is limited to prefixes %q, which do not cover the requested prefixes %q", p.Name, p.Prefixes, filter)
 	}
