@@ -25,21 +25,25 @@ import (
 const (
 	// messageBytes is the size at which a message is sent without waiting for more requests.
 	messageBytes = 1 << 20
+	// maxSentReadCount is a quarter of the unanswered requests at which a node ends a stream.
+	maxSentReadCount = 1 << 14
 	// exchangeSilenceTicks is 600 to 700 ms; a node sends a message at least every 200 ms.
 	exchangeSilenceTicks = 7
 )
 
 // The field numbers of rootdiffv1.Requests.
 var (
-	writesField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "writes")
-	sentAtField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "sent_at_us")
-	readsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "reads")
-	rootsField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "roots")
-	pagesField  = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "pages")
+	writesField       = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "writes")
+	sentAtField       = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "sent_at_us")
+	readsField        = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "reads")
+	rootsField        = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "roots")
+	pagesField        = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "pages")
+	cancelledIDsField = rpc.GetFieldNumber(&rootdiffv1.Requests{}, "cancelled_ids")
 )
 
 // exchange is one Exchange stream with a sending and a receiving goroutine. Whatever it accepts is
-// reported back exactly once, by a response or by the stream's failure.
+// reported back exactly once, by a response or by the stream's failure, unless it is a read whose caller has left.
+// That is dropped from the queue, or cancelled at the node by the monitor's next tick.
 type exchange struct {
 	node       *node
 	lane       lane
@@ -60,6 +64,8 @@ type exchange struct {
 	sentWrites    []sentWrites
 	sentReads     map[uint64]*readCall
 	spareAttempts []writeAttempt
+	// cancelledIDs is the next Requests.cancelled_ids.
+	cancelledIDs []byte
 	// lastAttemptCount is the number of batches in the last message that had any.
 	lastAttemptCount int
 	window           writeWindow
@@ -102,18 +108,56 @@ func (e *exchange) enqueue(writer *queuedWriter, read *readCall) *Error {
 	return err
 }
 
-// packReads appends queued reads to fields until it has maxBytes, and moves them to sentReads. It encodes under the
-// mutex, so that a call may be reused as soon as it has ended.
+// packReads appends the cancellations, and queued reads until fields has maxBytes, and moves those to sentReads. It encodes
+// under the mutex, so that a call may be reused as soon as it has ended.
 func (e *exchange) packReads(fields []byte, maxBytes int) []byte {
+	var dropped []*readCall
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
+	if len(e.cancelledIDs) > 0 {
+		fields, e.cancelledIDs = append(rpc.AppendFieldHeader(fields, cancelledIDsField, len(e.cancelledIDs)), e.cancelledIDs...), nil
+	}
 	count := 0
-	for ; count < len(e.queuedReads) && len(fields) < maxBytes; count++ {
-		read := e.queuedReads[count]
-		fields, e.sentReads[read.id] = rpc.AppendField(fields, read.field, read.request), read
+	for ; count < len(e.queuedReads) && len(fields) < maxBytes && len(e.sentReads) < maxSentReadCount; count++ {
+		if read := e.queuedReads[count]; read.isAbandoned() {
+			dropped = append(dropped, read)
+		} else {
+			fields, e.sentReads[read.id] = rpc.AppendField(fields, read.field, read.request), read
+		}
 	}
 	e.queuedReads = slices.Delete(e.queuedReads, 0, count)
+	e.mutex.Unlock()
+	endAttempts(dropped)
 	return fields
+}
+
+// cancelAbandonedReads follows each tick. Sent reads stay until their responses, so that a silent node is noticed although
+// every caller leaves sooner. For the same reason the queue is left alone while no read is sent.
+func (e *exchange) cancelAbandonedReads() {
+	var dropped []*readCall
+	e.mutex.Lock()
+	for _, read := range e.sentReads {
+		if !read.isCancelled && read.isAbandoned() {
+			read.isCancelled, e.cancelledIDs = true, protowire.AppendVarint(e.cancelledIDs, read.id)
+		}
+	}
+	if len(e.sentReads) > 0 {
+		e.queuedReads = slices.DeleteFunc(e.queuedReads, func(read *readCall) bool {
+			isAbandoned := read.isAbandoned()
+			if isAbandoned {
+				dropped = append(dropped, read)
+			}
+			return isAbandoned
+		})
+	}
+	e.mutex.Unlock()
+	endAttempts(dropped)
+}
+
+// endAttempts frees what the attempts of abandoned calls hold. The caller holds no lock.
+func endAttempts(calls []*readCall) {
+	for _, call := range calls {
+		call.recordTransit(nil)
+	}
 }
 
 func (e *exchange) runSender(ctx context.Context) {
@@ -174,7 +218,7 @@ func (e *exchange) runSender(ctx context.Context) {
 
 // wakeIfSendable wakes the sender for what it has left in the queues. It requires the mutex.
 func (e *exchange) wakeIfSendable(now time.Duration) {
-	if len(e.queuedReads) > 0 || len(e.queuedWriters) > 0 && e.window.admitSend(now) {
+	if len(e.queuedReads) > 0 && len(e.sentReads) < maxSentReadCount || len(e.cancelledIDs) > 0 || len(e.queuedWriters) > 0 && e.window.admitSend(now) {
 		wait.Notify(e.wake)
 	}
 }
@@ -257,6 +301,9 @@ func (e *exchange) takeSentRead(id uint64) *readCall {
 	defer e.mutex.Unlock()
 	read := e.sentReads[id]
 	delete(e.sentReads, id)
+	if len(e.sentReads) == maxSentReadCount-1 && len(e.queuedReads) > 0 {
+		wait.Notify(e.wake)
+	}
 	return read
 }
 
@@ -267,6 +314,7 @@ func (e *exchange) handleTick(isLate bool) bool {
 	if e.lane == writeLane {
 		e.drainIntake() // The sender may be blocked, and only a writer enforces deadlines.
 	}
+	e.cancelAbandonedReads()
 	limit := exchangeSilenceTicks << min(e.node.silenceCount.Load(), 3)
 	e.mutex.Lock()
 	e.wakeIfSendable(getMonotonicTime())

@@ -46,7 +46,7 @@ type readResult interface {
 // goroutine, and has one attempt at a time.
 type readCall struct {
 	cluster *cluster
-	// ctx stops the retries.
+	// ctx ends when the caller has left. That drops or cancels the attempt, and the call may then never be done.
 	ctx     context.Context
 	id      uint64
 	shard   uint32
@@ -76,6 +76,8 @@ type readCall struct {
 	// node is not nil while an attempt of a page counts in its pageCount.
 	node   *node
 	nodeID uint32
+	// isCancelled is true once the node is told to drop the attempt. The mutex of its stream guards it.
+	isCancelled bool
 	// isFallback is true if the attempt avoids a replica that failed.
 	isFallback            bool
 	failureCount          int
@@ -110,6 +112,9 @@ func (r *readCall) setRequest(request rpc.Encodable) {
 		r.done = make(chan struct{})
 	}
 }
+
+// isAbandoned is false for a probe, which has no caller and does not pass through sendAttempt.
+func (r *readCall) isAbandoned() bool { return r.ctx.Err() != nil && r.nodeID != 0 }
 
 func (r *readCall) getLane() lane {
 	if r.prefetchNodeID != 0 {
@@ -164,6 +169,9 @@ func (r *readCall) handleResult(result readResult) {
 	page, isPage := result.(*rootdiffv1.PageReadResult)
 	r.recordTransit(page)
 	if message := result.GetError(); message != nil {
+		if r.isCancelled {
+			return
+		}
 		if err := apierror.FromProto(message); err.Code == apierror.Unavailable && r.shouldRetrySameReplica() {
 			r.lastError.Store(err)
 			r.sameReplicaRetryCount++

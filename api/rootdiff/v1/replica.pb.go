@@ -378,6 +378,9 @@ type Requests struct {
 	Reads  []*KeyRead  `protobuf:"bytes,2,rep,name=reads,proto3" json:"reads,omitempty"`
 	Roots  []*RootRead `protobuf:"bytes,3,rep,name=roots,proto3" json:"roots,omitempty"`
 	Pages  []*PageRead `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	// The IDs, as varints, of earlier reads whose callers have left. Each still gets one response, which is an
+	// error unless the node has begun to read.
+	CancelledIds []byte `protobuf:"bytes,5,opt,name=cancelled_ids,json=cancelledIds,proto3" json:"cancelled_ids,omitempty"`
 	// The time of sending, in microseconds of any clock of the client's. Unless it is 0, a node that
 	// proposes writes in rounds answers with a send slot, and the stream may have no later pages.
 	SentAtUs      uint64 `protobuf:"varint,15,opt,name=sent_at_us,json=sentAtUs,proto3" json:"sent_at_us,omitempty"`
@@ -439,6 +442,13 @@ func (x *Requests) GetRoots() []*RootRead {
 func (x *Requests) GetPages() []*PageRead {
 	if x != nil {
 		return x.Pages
+	}
+	return nil
+}
+
+func (x *Requests) GetCancelledIds() []byte {
+	if x != nil {
+		return x.CancelledIds
 	}
 	return nil
 }
@@ -1906,12 +1916,13 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x04site\x18- \x01(\tR\x04site\"U\n" +
 	"\x0eShardPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12(\n" +
-	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xc6\x01\n" +
+	"\x10leaving_node_ids\x18\x02 \x03(\rR\x0eleavingNodeIds\"\xeb\x01\n" +
 	"\bRequests\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\fR\x06writes\x12*\n" +
 	"\x05reads\x18\x02 \x03(\v2\x14.rootdiff.v1.KeyReadR\x05reads\x12+\n" +
 	"\x05roots\x18\x03 \x03(\v2\x15.rootdiff.v1.RootReadR\x05roots\x12+\n" +
-	"\x05pages\x18\x04 \x03(\v2\x15.rootdiff.v1.PageReadR\x05pages\x12\x1c\n" +
+	"\x05pages\x18\x04 \x03(\v2\x15.rootdiff.v1.PageReadR\x05pages\x12#\n" +
+	"\rcancelled_ids\x18\x05 \x01(\fR\fcancelledIds\x12\x1c\n" +
 	"\n" +
 	"sent_at_us\x18\x0f \x01(\x04R\bsentAtUs\"\x85\x02\n" +
 	"\tResponses\x12\x16\n" +

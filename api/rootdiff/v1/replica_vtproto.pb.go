@@ -438,6 +438,13 @@ func (m *Requests) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if len(m.CancelledIds) > 0 {
+		i -= len(m.CancelledIds)
+		copy(dAtA[i:], m.CancelledIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CancelledIds)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.Pages) > 0 {
 		for iNdEx := len(m.Pages) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Pages[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2089,6 +2096,10 @@ func (m *Requests) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.CancelledIds)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.SentAtUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SentAtUs))
@@ -3984,6 +3995,37 @@ func (m *Requests) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Pages[len(m.Pages)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CancelledIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CancelledIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 15:
 			if wireType != 0 {

@@ -21,6 +21,9 @@ const (
 
 // Consumer is one stream of requests. Its methods are safe for concurrent use.
 type Consumer struct {
+	// CheckCancellation, which may be set before the first Submit, returns an error that answers a queued request instead of its page.
+	CheckCancellation func(id uint64) error
+
 	service *Service
 	deliver func(id uint64, result Result)
 
@@ -95,16 +98,6 @@ func (c *Consumer) Release(results ...Result) {
 		s.stats.UndeliveredBytes -= int64(byteCount)
 		s.schedule(c)
 	}
-}
-
-// GetPendingBytes returns the memory that the consumer's unanswered requests take.
-func (c *Consumer) GetPendingBytes() int {
-	c.service.mutex.Lock()
-	defer c.service.mutex.Unlock()
-	if c.isClosed {
-		return 0
-	}
-	return c.pendingBytes
 }
 
 // Close drops the consumer's queued requests and releases its bytes.

@@ -91,6 +91,12 @@ func (s *Service) schedule(c *Consumer) {
 				return 0
 			}
 			defer s.turns.Done()
+			if c.CheckCancellation != nil {
+				if err := c.CheckCancellation(t.request.Id); err != nil {
+					t.fail(err)
+					return 0
+				}
+			}
 			return time.Duration(s.runTask(t)) * sendCostPerByte
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -65,6 +66,8 @@ type BudgetStats struct {
 type Budget struct {
 	config  BudgetConfig
 	warning rate.Sometimes
+	// requestBytes is the part of stats.UsedBytes that the RequestCharges hold.
+	requestBytes atomic.Int64
 
 	mutex sync.Mutex // Guards the fields below, and the mutable ones of every Account.
 	stats BudgetStats

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -28,10 +29,15 @@ import (
 const (
 	// maxUnansweredRequests bounds the memory of one stream's requests.
 	maxUnansweredRequests = 1 << 16
-	// maxUnsentReads bounds the values that one stream holds in memory.
-	maxUnsentReads = 64
+	// minUnreadBytes is the size of the queued responses from which a stream can end for lack of memory.
+	minUnreadBytes = 64 << 10
 	// prefetchedWriteCount is the number of writes whose cache misses overlap.
 	prefetchedWriteCount = 16
+)
+
+var (
+	errReadRefused     = apierror.New(apierror.Overloaded, "the unanswered reads of this node's clients exceed their share of its memory")
+	errResponsesUnread = apierror.New(apierror.Overloaded, "the stream's responses are not read, and this node's clients exceed their share of its memory")
 )
 
 // exchangeHandler validates, authorizes and dispatches the requests of one Replica.Exchange stream.
@@ -41,8 +47,10 @@ type exchangeHandler struct {
 	shardCount uint32
 	outbox     *outbox
 	consumer   *catchup.Consumer
-	// readSlots holds one element per value that is being read or is not yet sent.
-	readSlots    chan struct{}
+	// isGateway exempts the stream from refusals, since each of its requests has a reservation.
+	isGateway    bool
+	pending      pendingReads
+	readSlots    readSlots
 	values       *admission.ValueWindow
 	ctx          context.Context
 	transactions wire.TransactionReader
@@ -54,15 +62,18 @@ type exchangeHandler struct {
 func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) error {
 	e := &exchangeHandler{
 		node: node, principal: auth.GetPrincipal(stream.Context()), shardCount: shardCount,
-		readSlots: make(chan struct{}, maxUnsentReads), values: node.budget.OpenValueWindow(isNodeStream(stream.Context())), ctx: stream.Context(),
+		isGateway: isNodeStream(stream.Context()), values: node.budget.OpenValueWindow(isNodeStream(stream.Context())), ctx: stream.Context(),
 	}
-	e.traffic = node.metrics.traffic.OpenStream(e.principal, isNodeStream(e.ctx))
+	e.traffic = node.metrics.traffic.OpenStream(e.principal, e.isGateway)
 	defer e.values.Close()
-	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), e.getQueuedBytes), e.prepareRelease)
+	e.outbox = newOutbox(stream, node.budget.OpenAccount(stream.Context(), func() int { return e.outbox.getQueuedBytes() }), e.prepareRelease)
+	defer e.outbox.charge.Close()
+	e.pending.charge, e.readSlots.charge, e.readSlots.goroutines = e.outbox.charge, e.outbox.charge, node.listeners.goroutines
 	if rpc.IsFramed(e.ctx) {
 		e.outbox.pool, e.outbox.sender = &node.listeners.senders, rpc.NewSender(stream, nil)
 	}
 	e.consumer = node.catchup.OpenConsumer(e.completePage)
+	e.consumer.CheckCancellation = e.pending.checkCancellation
 	defer e.consumer.Close()
 	go e.outbox.runSender()
 	if err := e.receiveRequests(stream); !errors.Is(err, io.EOF) {
@@ -71,9 +82,9 @@ func serveExchange(node *node, stream grpc.ServerStream, shardCount uint32) erro
 	return e.outbox.drain()
 }
 
-// receiveRequests dispatches each message, and sends the responses that are then ready, which saves a wake-up and stops
-// it from reading while the client does not. Page reads need this goroutine, since they may wait for a disk. A paced
-// stream has none, so it continues on the connection's reader, in that reader's buffer.
+// receiveRequests dispatches each message, and sends the responses that are then ready, which saves a wake-up. It waits for
+// a slow client only while memory is short, since the cancellations would wait too. Page reads need this goroutine, since they
+// may wait for a disk. A paced stream has none, so it continues on the connection's reader, in that reader's buffer.
 func (e *exchangeHandler) receiveRequests(stream grpc.ServerStream) error {
 	for isPaced := false; !isPaced || !rpc.IsFramed(e.ctx); {
 		var requests rootdiffv1.Requests
@@ -82,8 +93,12 @@ func (e *exchangeHandler) receiveRequests(stream grpc.ServerStream) error {
 		}
 		isPaced = requests.SentAtUs != 0
 		isReady, err := e.dispatchRequests(&requests)
-		if isReady {
+		switch {
+		case err != nil || !isReady:
+		case e.outbox.charge.MustRefuse():
 			err = e.outbox.sendMessages(false)
+		default:
+			err = e.outbox.sendUnlessBacklogged()
 		}
 		if err != nil {
 			return err
@@ -104,9 +119,6 @@ func (e *exchangeHandler) handlePacedMessage(message []byte) error {
 	if len(requests.Pages) > 0 {
 		return apierror.New(apierror.InvalidArgument, "a stream with sent_at_us has %d page reads, expected 0", len(requests.Pages))
 	}
-	for _, request := range requests.Reads {
-		request.Key = bytes.Clone(request.Key)
-	}
 	isReady, err := e.dispatchRequests(&requests)
 	if isReady {
 		wait.Notify(e.outbox.wake)
@@ -116,6 +128,9 @@ func (e *exchangeHandler) handlePacedMessage(message []byte) error {
 
 // dispatchRequests reports whether responses are ready, which the caller must have sent. It copies the writes.
 func (e *exchangeHandler) dispatchRequests(requests *rootdiffv1.Requests) (isReady bool, _ error) {
+	if !e.isGateway && e.outbox.charge.MustEndStream() && e.outbox.getQueuedBytes() >= minUnreadBytes {
+		return false, errResponsesUnread
+	}
 	writeCount, err := wire.CountShardWrites(requests.Writes)
 	if err != nil {
 		return false, err
@@ -142,11 +157,17 @@ func (e *exchangeHandler) dispatchRequests(requests *rootdiffv1.Requests) (isRea
 		e.submitRootRead(request)
 	}
 	e.submitPageReads(requests.Pages)
-	return e.outbox.endRequests(), nil
+	return e.outbox.endRequests(), e.pending.cancelReads(requests.CancelledIds)
 }
 
-func (e *exchangeHandler) getQueuedBytes() int {
-	return e.outbox.getQueuedBytes() + e.consumer.GetPendingBytes()
+// admitRead charges a read that keeps byteCount bytes. Its answer must call removeRead, also after an error.
+func (e *exchangeHandler) admitRead(id uint64, byteCount int) error {
+	mustRefuse := !e.isGateway && e.outbox.charge.MustRefuse()
+	e.pending.addRead(id, byteCount)
+	if mustRefuse {
+		return errReadRefused
+	}
+	return nil
 }
 
 // prepareRelease counts the responses of message, and returns a function that frees what it holds. That retains no value, since the encoding
@@ -163,9 +184,7 @@ func (e *exchangeHandler) prepareRelease(message *rootdiffv1.Responses) func() {
 	return func() {
 		e.consumer.Release(pages...)
 		e.values.Release(valueBytes)
-		for range slotCount {
-			<-e.readSlots
-		}
+		e.readSlots.releaseSlots(slotCount)
 	}
 }
 
@@ -263,9 +282,14 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 			response = &rootdiffv1.KeyReadResult{Error: apierror.ToProto(err)}
 		}
 		response.Id = request.Id
-		e.outbox.addResponse(len(response.Value)+len(response.Proof), func(message *rootdiffv1.Responses) { message.Reads = append(message.Reads, response) })
+		e.pending.removeRead(request.Id)
+		e.outbox.addResponse(len(response.Value)+len(response.Proof), response.Error, func(message *rootdiffv1.Responses) { message.Reads = append(message.Reads, response) })
 	}
-	err := errors.Join(wire.ValidateKey(request.Key), e.principal.CheckKey(auth.Read, request.Key))
+	request.Key = bytes.Clone(request.Key) // Its message is reused, or would be kept without a charge.
+	err := e.admitRead(request.Id, request.SizeVT())
+	if err == nil {
+		err = cmp.Or(wire.ValidateKey(request.Key), e.principal.CheckKey(auth.Read, request.Key))
+	}
 	if err == nil && request.WithProof {
 		// A proof shows the key's neighbours, which may lie outside the principal's prefixes.
 		err = e.principal.CheckFilter(auth.Read, nil)
@@ -285,29 +309,12 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 			return
 		}
 		// The callback runs on an apply worker, which must not wait for a disk or a client.
-		e.node.listeners.goroutines.startTask(func() {
-			select {
-			case e.readSlots <- struct{}{}:
-			case <-e.ctx.Done():
-				return
+		e.readSlots.submitTask(func() (keepsSlot bool) {
+			response, err := e.readValue(replica, request)
+			if e.ctx.Err() == nil {
+				complete(response, err)
 			}
-			var response *rootdiffv1.KeyReadResult
-			streamErr := e.values.ReadValue(e.ctx, func() int {
-				response, err = readKey(replica, request)
-				if err != nil {
-					return 0
-				}
-				return getWindowBytes(response)
-			}, func() { response = nil })
-			if streamErr != nil {
-				return
-			}
-			if err != nil {
-				<-e.readSlots
-				replica.ReportReadError(err)
-				err = apierror.New(apierror.Unavailable, "read key %q: %v", request.Key, err)
-			}
-			complete(response, err)
+			return err == nil
 		})
 	}
 	if request.WithProof {
@@ -315,6 +322,22 @@ func (e *exchangeHandler) submitKeyRead(request *rootdiffv1.KeyRead) {
 	} else {
 		replica.AwaitCurrent(readValue)
 	}
+}
+
+// readValue waits for the stream's ValueWindow, in which its result then counts.
+func (e *exchangeHandler) readValue(replica *shard.Replica, request *rootdiffv1.KeyRead) (response *rootdiffv1.KeyReadResult, err error) {
+	streamErr := e.values.ReadValue(e.ctx, func() int {
+		if err = cmp.Or(e.ctx.Err(), e.pending.checkCancellation(request.Id)); err != nil {
+			return 0
+		}
+		if response, err = readKey(replica, request); err != nil {
+			replica.ReportReadError(err)
+			err = apierror.New(apierror.Unavailable, "read key %q: %v", request.Key, err)
+			return 0
+		}
+		return getWindowBytes(response)
+	}, func() { response = nil })
+	return response, cmp.Or(streamErr, err)
 }
 
 func getWindowBytes(result *rootdiffv1.KeyReadResult) int {
@@ -344,9 +367,10 @@ func (e *exchangeHandler) submitRootRead(request *rootdiffv1.RootRead) {
 		if err == nil {
 			response.Root, response.Leader = root.ToProto(), replica.GetStatus().Leader
 		}
-		e.outbox.addResponse(0, func(message *rootdiffv1.Responses) { message.Roots = append(message.Roots, response) })
+		e.pending.removeRead(request.Id)
+		e.outbox.addResponse(0, response.Error, func(message *rootdiffv1.Responses) { message.Roots = append(message.Roots, response) })
 	}
-	err := errors.Join(e.principal.CheckRight(auth.Read), wire.ValidateShard(request.Shard, e.shardCount))
+	err := cmp.Or(e.admitRead(request.Id, 0), e.principal.CheckRight(auth.Read), wire.ValidateShard(request.Shard, e.shardCount))
 	if err == nil {
 		replica, err = e.node.getServingReplica(request.Shard)
 	}
@@ -360,7 +384,11 @@ func (e *exchangeHandler) submitRootRead(request *rootdiffv1.RootRead) {
 func (e *exchangeHandler) submitPageReads(requests []*rootdiffv1.PageRead) {
 	admitted := requests[:0]
 	for _, request := range requests {
-		if err := errors.Join(wire.ValidateShard(request.Shard, e.shardCount), e.principal.CheckFilter(auth.Read, request.Prefixes)); err != nil {
+		err := e.admitRead(request.Id, request.SizeVT())
+		if err == nil {
+			err = cmp.Or(wire.ValidateShard(request.Shard, e.shardCount), e.principal.CheckFilter(auth.Read, request.Prefixes))
+		}
+		if err != nil {
 			e.completePage(request.Id, &rootdiffv1.PageReadResult{Id: request.Id, Error: apierror.ToProto(err)})
 		} else {
 			admitted = append(admitted, request)
@@ -371,6 +399,7 @@ func (e *exchangeHandler) submitPageReads(requests []*rootdiffv1.PageRead) {
 	}
 }
 
-func (e *exchangeHandler) completePage(_ uint64, result catchup.Result) {
-	e.outbox.addResponse(len(result.Changes)+len(result.LastKey), func(message *rootdiffv1.Responses) { message.Pages = append(message.Pages, result) })
+func (e *exchangeHandler) completePage(id uint64, result catchup.Result) {
+	e.pending.removeRead(id)
+	e.outbox.addResponse(len(result.Changes)+len(result.LastKey), result.Error, func(message *rootdiffv1.Responses) { message.Pages = append(message.Pages, result) })
 }

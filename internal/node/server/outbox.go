@@ -50,6 +50,8 @@ var (
 type outbox struct {
 	stream  grpc.ServerStream
 	account *admission.Account
+	// charge counts the responses of reads and the refusals of writes while they are queued, except for values and pages.
+	charge *admission.RequestCharge
 	// prepareRelease returns a function that must not block. It runs once gRPC has written the message,
 	// which may be long after SendMsg has returned.
 	prepareRelease func(*rootdiffv1.Responses) func()
@@ -67,6 +69,8 @@ type outbox struct {
 	// outboxQueue.mutex guards the fields below.
 	messages   []queuedMessage
 	isDraining bool
+	// chargedBytes is the part of charge that belongs to messages and writes.
+	chargedBytes int
 	// timer ends the wait of a write's result, or else the heartbeat interval. It runs while a request is unanswered.
 	timer          *time.Timer
 	isTimerRunning bool
@@ -114,10 +118,12 @@ func newSendSlot(sentAtUs uint64, untilRound, window time.Duration) sendSlot {
 type queuedMessage struct {
 	responses *rootdiffv1.Responses
 	byteCount int
+	// chargedBytes is released from outbox.charge with this message.
+	chargedBytes int
 }
 
 func newOutbox(stream grpc.ServerStream, account *admission.Account, prepareRelease func(*rootdiffv1.Responses) func()) *outbox {
-	o := &outbox{stream: stream, account: account, prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{}), timer: time.NewTimer(heartbeatInterval)}
+	o := &outbox{stream: stream, account: account, charge: account.OpenRequestCharge(), prepareRelease: prepareRelease, wake: make(chan struct{}, 1), drained: make(chan struct{}), timer: time.NewTimer(heartbeatInterval)}
 	o.timer.Stop()
 	o.isEmpty = true
 	return o
@@ -207,14 +213,22 @@ func (o *outbox) scheduleSend() {
 	}
 }
 
-// addResponse answers one request: add puts a response with payloadBytes into a message.
-func (o *outbox) addResponse(payloadBytes int, add func(*rootdiffv1.Responses)) {
+// addResponse answers one request: add puts a response with payloadBytes or refusal into a message.
+func (o *outbox) addResponse(payloadBytes int, refusal *rootdiffv1.Error, add func(*rootdiffv1.Responses)) {
+	byteCount := responseOverheadBytes + len(refusal.GetMessage())
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	message := o.getOpenMessage()
 	add(message.responses)
-	message.byteCount += responseOverheadBytes + payloadBytes
-	o.countResponse(responseOverheadBytes+payloadBytes, false)
+	message.byteCount += byteCount + payloadBytes
+	o.chargeBytes(byteCount + responseOverheadBytes) // The decoded form is the larger one.
+	o.countResponse(byteCount+payloadBytes, false)
+}
+
+// chargeBytes requires the mutex.
+func (o *outbox) chargeBytes(byteCount int) {
+	o.chargedBytes += byteCount
+	o.charge.AddBytes(byteCount)
 }
 
 // Prefetch implements shard.ResultReceiver.
@@ -233,6 +247,9 @@ func (o *outbox) AddResult(id uint64, result shard.Result, refusal *apierror.Err
 	defer o.mutex.Unlock()
 	startOffset := len(o.writes)
 	o.writes = wire.AppendWriteAnswer(o.writes, &answer)
+	if refusal != nil {
+		o.chargeBytes(len(o.writes) - startOffset)
+	}
 	o.countResponse(len(o.writes)-startOffset, refusal != nil)
 	if len(o.writes) >= maxResponseMessageBytes {
 		o.packWrites(nil)
@@ -243,17 +260,40 @@ func (o *outbox) AddResult(id uint64, result shard.Result, refusal *apierror.Err
 func (o *outbox) sendMessages(isHeartbeatDue bool) error {
 	o.sendMutex.Lock()
 	defer o.sendMutex.Unlock()
+	return o.sendMessagesLocked(isHeartbeatDue)
+}
+
+// sendUnlessBacklogged leaves what is queued to runSender if that is sending, or if it takes more than one message.
+func (o *outbox) sendUnlessBacklogged() error {
+	if o.getQueuedBytes() >= maxResponseMessageBytes || !o.sendMutex.TryLock() {
+		wait.Notify(o.wake)
+		return nil
+	}
+	defer o.sendMutex.Unlock()
+	return o.sendMessagesLocked(false)
+}
+
+// sendMessagesLocked requires sendMutex.
+func (o *outbox) sendMessagesLocked(isHeartbeatDue bool) error {
 	o.mutex.Lock()
 	messages := o.takeMessages(isHeartbeatDue)
 	o.mutex.Unlock()
 	for _, message := range messages {
-		o.queuedBytes.Add(int64(-message.byteCount))
+		o.releaseMessage(message)
 		tracked := o.account.TrackMessage(encodeResponses(message.responses), o.prepareRelease(message.responses))
 		if err := o.stream.SendMsg(tracked); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// releaseMessage precedes passing message to the stream.
+func (o *outbox) releaseMessage(message queuedMessage) {
+	o.queuedBytes.Add(int64(-message.byteCount))
+	if message.chargedBytes > 0 {
+		o.charge.AddBytes(-message.chargedBytes)
+	}
 }
 
 // sendWithoutBlocking leaves what is queued to runSender unless it is small and the client has taken all earlier messages.
@@ -275,7 +315,7 @@ func (o *outbox) sendWithoutBlocking() {
 	buffer := encodingBufferPool.Get().(*[]byte)
 	defer encodingBufferPool.Put(buffer)
 	for _, message := range messages {
-		o.queuedBytes.Add(int64(-message.byteCount))
+		o.releaseMessage(message)
 		*buffer = rpc.AppendMessage((*buffer)[:0], message.responses)
 		release := o.prepareRelease(message.responses)
 		_ = o.sender.Send(*buffer) // It fails only once the stream has ended.
@@ -296,6 +336,9 @@ func (o *outbox) takeMessages(isHeartbeatDue bool) []queuedMessage {
 	}
 	messages := o.messages
 	o.messages, o.isWoken, o.isEmpty = nil, false, true
+	if len(messages) > 0 {
+		messages[len(messages)-1].chargedBytes, o.chargedBytes = o.chargedBytes, 0
+	}
 	if len(messages) == 0 && isHeartbeatDue && o.countUnanswered() > 0 {
 		messages = append(messages, queuedMessage{responses: &rootdiffv1.Responses{}})
 	}

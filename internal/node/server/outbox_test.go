@@ -100,7 +100,7 @@ func TestResultsOfARoundShareAMessageUnlessOneIsLate(t *testing.T) {
 		dispatch(2, newSendSlot(0, 0, window))
 		answerAfter(0)
 		require.Equal(t, 1, countWrites(receiveAfter(0)), "the last result of a message does not wait for a later one")
-		o.addResponse(0, func(message *rootdiffv1.Responses) {
+		o.addResponse(0, nil, func(message *rootdiffv1.Responses) {
 			message.Reads = append(message.Reads, new(rootdiffv1.KeyReadResult))
 		})
 		answerAfter(time.Millisecond)

@@ -65,7 +65,7 @@ func TestSendPoolLeavesLargeResponsesAndStalledClientsToTheirStreams(t *testing.
 		require.ElementsMatch(t, []bool{true, false, false}, []bool{<-stalledMessages, <-stalledMessages, <-stalledMessages})
 
 		beginRound(healthy)
-		healthy.addResponse(maxPooledBytes, func(*rootdiffv1.Responses) {})
+		healthy.addResponse(maxPooledBytes, nil, func(*rootdiffv1.Responses) {})
 		require.False(t, <-healthyMessages)
 
 		ctx, revoke := context.WithCancel(t.Context())
