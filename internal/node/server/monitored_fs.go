@@ -101,6 +101,11 @@ func (f monitoredFile) WriteAt(data []byte, offset int64) (byteCount int, _ erro
 func (f monitoredFile) Sync() error     { return f.runSync(f.File.Sync) }
 func (f monitoredFile) SyncData() error { return f.runSync(f.File.SyncData) }
 
+func (f monitoredFile) SyncTo(length int64) (isFullSync bool, _ error) {
+	err := f.runSync(func() (err error) { isFullSync, err = f.File.SyncTo(length); return err })
+	return isFullSync, err
+}
+
 func (f monitoredFile) runSync(sync func() error) error {
 	err := measureWrite(f.monitor, sync)
 	if err != nil {
