@@ -5,4 +5,4 @@
 - **Cause:** The scrub never checked that a path still named its open file.
 - **Fix:** As for replication-6: the file is written again from its descriptor. Releasing a deleted file no longer fails the log, and a deleted directory counts as damage.
 - **Test:** `TestScrubRestoresDeletedFiles`, `TestReleaseOfDeletedFileDoesNotFailLog`, `TestScrubReportsDeletedDirectoryAsDamage`.
-- **Cost and limits:** A restart between the deletion and the next pass, up to half of `--scrub-period`, still loses that log. Nothing scrubs `placement/`.
+- **Cost and limits:** A restart before the next pass still lost that log; see [combined-11](combined-11-write-into-deleted-log-file.md). Nothing scrubs `placement/`.

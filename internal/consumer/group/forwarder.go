@@ -10,13 +10,18 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
-// batchWindow is how long a node collects the requests of group members into one call to the coordinator.
-const batchWindow = 20 * time.Millisecond
+const (
+	// batchWindow is how long a node collects the requests of group members into one call to the coordinator.
+	batchWindow = 20 * time.Millisecond
+	// maxSharedPrefixBytes is the filter size up to which a request shares its call. The coordinator's time grows with the filter.
+	maxSharedPrefixBytes = 16 << 10
+)
 
 // Node is what a Forwarder needs of its node.
 type Node interface {
@@ -88,12 +93,15 @@ func (f *Forwarder) RenewMembership(ctx context.Context, heartbeat *rootdiffv1.G
 
 func (f *Forwarder) enqueueHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, clusterID []byte) (batch *requestBatch, index int) {
 	byteCount := proto.Size(heartbeat)
+	isShared := keyspace.SumPrefixBytes(heartbeat.Prefixes) <= maxSharedPrefixBytes
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	batch = f.batch
-	if batch == nil || batch.byteCount+byteCount > rpc.MaxMessageBytes/2 {
+	if batch == nil || !isShared || batch.byteCount+byteCount > rpc.MaxMessageBytes/2 {
 		batch = &requestBatch{request: peerpb.GroupHeartbeats{ClusterId: clusterID}, done: make(chan struct{})}
-		f.batch = batch
+		if isShared {
+			f.batch = batch
+		}
 		time.AfterFunc(batchWindow, func() { f.sendBatch(batch) })
 	}
 	batch.byteCount += byteCount
