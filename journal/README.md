@@ -111,6 +111,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Idle cores](idle-cores.md): measuring what catch-up may take.
 - [The bulk window](bulk-window.md): keeping catch-ups out of the network's queues, and away from slow nodes.
 - [Stalled readers](stalled-readers.md): bounding the memory held for clients.
+- [Cancelling and charging reads](read-cancellation.md): reads whose callers have left, and their memory.
 
 ## Speed
 

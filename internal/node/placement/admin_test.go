@@ -35,7 +35,7 @@ func TestTokensReachEveryNode(t *testing.T) {
 		for _, node := range c.nodes {
 			principal, found := node.agent.LookupToken(created.Secret)
 			require.True(t, found)
-			require.Equal(t, auth.Principal{Name: "billing", Rights: auth.Read | auth.Write, Prefixes: [][]byte{[]byte("parcel/")}}, principal)
+			require.Equal(t, auth.Principal{Name: "billing", Rights: auth.Read | auth.Write, Prefixes: [][]byte{[]byte("parcel/")}, Revocation: new(auth.Revocation)}, principal)
 			_, found = node.agent.LookupToken(created.Secret + "x")
 			require.False(t, found)
 			state, err := proto.Marshal(node.agent.getState())

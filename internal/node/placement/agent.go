@@ -218,7 +218,10 @@ func (a *Agent) publishState(state *peerpb.ClusterState) {
 	}
 	next := &stateView{state: state, topology: buildTopology(state), tokens: old.tokens, holds: old.holds, superseded: make(chan struct{})}
 	if state.Tokens.GetVersion() != old.state.GetTokens().GetVersion() {
-		next.tokens = buildTokenIndex(state.Tokens)
+		next.tokens = buildTokenIndex(old.tokens, state.Tokens)
+	}
+	if err := a.checkRemoval(state); err != nil {
+		next.tokens.rejectTokens(err) // The receipt of its removal is a node's confirmation of every revocation.
 	}
 	if state.Holds.GetVersion() != old.holds.Version {
 		next.holds = registry.BuildHoldTable(state.Holds)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -36,16 +37,32 @@ var (
 // fast hash suffices, and the timing of a lookup reveals nothing about it.
 type tokenIndex map[[sha256.Size]byte]auth.Principal
 
-func buildTokenIndex(tokens *peerpb.TokenSet) tokenIndex {
+// buildTokenIndex returns the index of tokens, and ends the running requests of the tokens in previous that it lacks. That must
+// precede the publication of their state, which lets the node confirm the revocation.
+func buildTokenIndex(previous tokenIndex, tokens *peerpb.TokenSet) tokenIndex {
 	index := tokenIndex{}
 	for _, record := range tokens.GetRecords() {
 		principal := auth.Principal{Name: record.Token.Name, Prefixes: record.Token.Prefixes, Consumers: record.Token.Consumers}
 		for _, right := range record.Token.Rights {
 			principal.Rights |= rightsByName[right]
 		}
-		index[[sha256.Size]byte(record.SecretHash)] = principal
+		hash := [sha256.Size]byte(record.SecretHash)
+		principal.Revocation = cmp.Or(previous[hash].Revocation, new(auth.Revocation))
+		index[hash] = principal
+	}
+	for hash, principal := range previous {
+		if _, isKept := index[hash]; !isKept {
+			principal.Revocation.RejectToken(auth.ErrUnknownToken)
+		}
 	}
 	return index
+}
+
+// rejectTokens ends the running requests of all tokens with err.
+func (index tokenIndex) rejectTokens(err error) {
+	for _, principal := range index {
+		principal.Revocation.RejectToken(err)
+	}
 }
 
 // LookupToken returns the principal of a token's secret. It takes no lock.

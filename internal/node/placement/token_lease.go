@@ -76,8 +76,9 @@ func listPrimaryMembers(state *peerpb.ClusterState) []*peerpb.NodeRecord {
 // CheckTokenLease returns unavailable once this node's tokens have been unconfirmed for tokenLeaseDuration, or it knows
 // of its removal or of a recovery that may have lost a revocation. It takes no lock.
 func (a *Agent) CheckTokenLease() error {
-	if state := a.getState(); state != nil && getNode(state, a.identity.Load().NodeID).GetState() == nodeRemoved {
-		return apierror.New(apierror.Unavailable, "this node was removed from the cluster, and accepts no token")
+	state := a.getState()
+	if err := a.checkRemoval(state); err != nil {
+		return err
 	} else if state.GetIsUnconfirmed() {
 		return errUnconfirmedTokens
 	}
@@ -88,4 +89,12 @@ func (a *Agent) CheckTokenLease() error {
 	}
 	return apierror.New(apierror.Unavailable,
 		"this node has reached neither the metadata leader nor a majority of the nodes for %s or since its start, so it cannot tell whether the token was revoked", tokenLeaseDuration)
+}
+
+// checkRemoval fails if state, which may be nil, has the removal of this node.
+func (a *Agent) checkRemoval(state *peerpb.ClusterState) error {
+	if identity := a.identity.Load(); state != nil && identity != nil && getNode(state, identity.NodeID).GetState() == nodeRemoved {
+		return apierror.New(apierror.Unavailable, "this node was removed from the cluster, and accepts no token")
+	}
+	return nil
 }

@@ -12,13 +12,14 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/security/certificate"
 )
 
-// revocationInterval is how often the token of a running request is looked up again.
-const revocationInterval = time.Second
+// tokenStateInterval is how often a running request calls CheckTokenState.
+const tokenStateInterval = time.Second
 
 // Authenticator finds the principal of a request.
 type Authenticator struct {
 	// IsRequired refuses requests without a credential. Otherwise they are unrestricted.
-	IsRequired  bool
+	IsRequired bool
+	// LookupToken returns a principal with a Revocation.
 	LookupToken func(secret string) (Principal, bool)
 	// HasCurrentTokens is false while LookupToken may miss a valid token. Clients retry the resulting
 	// unavailable on another node, whereas unauthenticated is final.
@@ -32,7 +33,8 @@ type Authenticator struct {
 }
 
 var (
-	errUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
+	// ErrUnknownToken refuses a token that does not exist.
+	ErrUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
 	errUnverifiedToken = apierror.New(apierror.Unavailable, "this node does not know the token, and is starting or cannot reach the metadata leader")
 )
 
@@ -57,24 +59,26 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 	if !found && !isCurrent {
 		return nil, nil, errUnverifiedToken
 	} else if !found {
-		return nil, nil, errUnknownToken
+		return nil, nil, ErrUnknownToken
 	} else if err := a.checkTokenState(); err != nil {
 		return nil, nil, err
 	}
 	principal.IsToken = true
 	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
+	if err := principal.Revocation.addRequest(ctx, cancel); err != nil {
+		cancel(nil)
+		return nil, nil, err
+	}
 	var checkToken func()
 	checkToken = func() {
-		if _, found := a.LookupToken(secret); !found {
-			cancel(tokenRejectedError{errUnknownToken})
-		} else if err := a.checkTokenState(); err != nil {
+		if err := a.checkTokenState(); err != nil {
 			cancel(tokenRejectedError{err})
 		} else if ctx.Err() == nil {
-			time.AfterFunc(revocationInterval, checkToken)
+			time.AfterFunc(tokenStateInterval, checkToken)
 		}
 	}
-	firstCheck := time.AfterFunc(revocationInterval, checkToken)
-	return ctx, func() { firstCheck.Stop(); cancel(nil) }, nil
+	firstCheck := time.AfterFunc(tokenStateInterval, checkToken)
+	return ctx, func() { firstCheck.Stop(); principal.Revocation.removeRequest(ctx); cancel(nil) }, nil
 }
 
 func (a *Authenticator) reportRefusal(err error) {

@@ -45,6 +45,8 @@ type Principal struct {
 	Consumers []string
 	// IsToken is false for a certificate, whose Name may equal that of a token.
 	IsToken bool
+	// Revocation is nil for a certificate.
+	Revocation *Revocation
 }
 
 // Unrestricted is the principal of peers, and of every request to a node without authentication.
