@@ -170,7 +170,7 @@ func (f *rightsFixture) listGRPCCases() []grpcCase {
 		{v1.Replica_ReportConsumer_FullMethodName, &v1.ConsumerReport{Name: "billing", Shards: []uint32{0}, Generations: []uint64{1}}, readersOfAll},
 		{v1.Groups_RenewMembership_FullMethodName, &v1.GroupHeartbeat{Group: "billing", Member: "1"}, readersOfAll},
 		{v1.Groups_ConfirmCursors_FullMethodName, &v1.ConfirmCursorsRequest{Group: "billing"}, readersOfAll},
-		{v1.Groups_RecordRestore_FullMethodName, &v1.RecordRestoreRequest{}, writersOfAll},
+		{v1.Groups_RecordRestore_FullMethodName, &v1.RecordRestoreRequest{}, administrators},
 		{v1.Admin_Init_FullMethodName, &v1.InitRequest{Config: &v1.ClusterConfig{}}, administrators},
 		{v1.Admin_Status_FullMethodName, &v1.StatusRequest{}, administrators},
 		{v1.Admin_ListNodes_FullMethodName, &v1.ListNodesRequest{}, administrators},

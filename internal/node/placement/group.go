@@ -39,7 +39,7 @@ func (s *groupService) CallCoordinator(request *peerpb.GroupHeartbeats) (*peerpb
 }
 
 func (s *groupService) RecordRestore(ctx context.Context, request *rootdiffv1.RecordRestoreRequest) (*rootdiffv1.RecordRestoreResponse, error) {
-	if err := auth.GetPrincipal(ctx).CheckFilter(auth.Write, nil); err != nil {
+	if err := auth.GetPrincipal(ctx).CheckRight(auth.Admin); err != nil {
 		return nil, err
 	}
 	if err := wire.CheckSize("number of former shard counts", len(request.ShardCounts), maxFormerShardCounts); err != nil {
