@@ -352,8 +352,8 @@ func (f *rightsFixture) testGRPC(t *testing.T) {
 		assert.True(t, slices.ContainsFunc(cases, func(c grpcCase) bool { return c.method == method }), "%s has no test case", method)
 	}
 	require.NotZero(t, peerMethodCount)
-	// Four kinds of request, and sent_at_us.
-	require.Equal(t, 5, (&v1.Requests{}).ProtoReflect().Descriptor().Fields().Len(), "a new kind of Exchange request needs a test case")
+	// Four kinds of request, sent_at_us, and cancelled_ids, which affects only the reads of its own stream.
+	require.Equal(t, 6, (&v1.Requests{}).ProtoReflect().Descriptor().Fields().Len(), "a new kind of Exchange request needs a test case")
 
 	// These refusals follow the authorization.
 	acceptedCodes := []apierror.Code{apierror.NotFound, apierror.ConditionFailed, apierror.NotLeader, apierror.SessionExpired}
