@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,11 @@ func TestCloseSavesTheWritesOfCallbacks(t *testing.T) {
 		client := f.newClient(t, Config{})
 		for index := range writeCount {
 			require.NoError(t, client.PutAsync(t.Context(), fmt.Append(nil, "first/", index), nil, func(WriteResult, error) {
+				time.Sleep(time.Millisecond) // Close has begun.
+				if index == 0 {
+					f.runLocked(func() { f.defersRequests = true })
+					time.AfterFunc(time.Second, func() { f.runLocked(func() { f.defersRequests = false }) })
+				}
 				assert.NoError(t, client.PutAsync(t.Context(), fmt.Append(nil, "second/", index), nil, nil))
 			}))
 		}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/fsync"
 )
 
 func TestWriteAfterFileRemovalSurvivesCrash(t *testing.T) {
@@ -25,6 +27,7 @@ func TestWriteAfterFileRemovalSurvivesCrash(t *testing.T) {
 				log := openLog(t, newTestConfig(fs, markerFS))
 				writeEntries(t, log, 1, entryCount)
 				removeFiles(t, fs)
+				require.NoError(t, fsync.SyncDirectory(fs, testDirectory))
 				writeEntries(t, log, 1, 1)
 				requireDiskState(t, Current, cloneSyncedData(fs), markerFS, func(log *Log) { requireEntryCount(t, log, entryCount+1) })
 			}
@@ -39,6 +42,7 @@ func TestWriteAfterRemovalOfNextFileSurvivesCrash(t *testing.T) {
 		writeEntries(t, log, 1, 1)
 	}
 	require.NoError(t, fs.Remove(log.getPath(log.nextFile.number, logSuffix)))
+	require.NoError(t, fsync.SyncDirectory(fs, testDirectory))
 	for ; !log.lastFrame.header.sealed; entryCount++ {
 		writeEntries(t, log, 1, 1)
 	}
@@ -62,6 +66,7 @@ func TestRemovedOldFileIsRestoredWithoutWrite(t *testing.T) {
 			log := openLog(t, newTestConfig(fs, markerFS))
 			writeEntries(t, log, 1, 100)
 			require.NoError(t, fs.Remove(listLogFiles(t, fs)[0]))
+			require.NoError(t, fsync.SyncDirectory(fs, testDirectory))
 			require.NoError(t, restore(log))
 			requireDiskState(t, Current, cloneSyncedData(fs), markerFS, func(log *Log) { requireEntryCount(t, log, 100) })
 		})
