@@ -19,12 +19,13 @@ type queuedShard struct {
 func (q *shardQueue) isEmpty() bool { return q.head == len(q.items) }
 
 func (q *shardQueue) push(shard *followedShard) {
-	item, index := queuedShard{shard, shard.sequenceNumber}, len(q.items)
-	if !q.isEmpty() && item.sequenceNumber < q.items[index-1].sequenceNumber {
-		index, _ = slices.BinarySearchFunc(q.items[q.head:], item, func(a, b queuedShard) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
-		index += q.head
+	item := queuedShard{shard, shard.sequenceNumber}
+	if q.isEmpty() || item.sequenceNumber >= q.items[len(q.items)-1].sequenceNumber {
+		q.items = append(q.items, item)
+		return
 	}
-	q.items = slices.Insert(q.items, index, item)
+	index, _ := slices.BinarySearchFunc(q.items[q.head:], item, func(a, b queuedShard) int { return cmp.Compare(a.sequenceNumber, b.sequenceNumber) })
+	q.items = slices.Insert(q.items, q.head+index, item)
 }
 
 func (q *shardQueue) getFirst() *followedShard { return q.items[q.head].shard }

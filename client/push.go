@@ -394,11 +394,19 @@ func (h *pushHub) isSilent(stream *pushStream, now time.Time) bool {
 		return false
 	}
 	socket := h.cluster.client.pool.GetSocket(stream.address)
-	if rpc.HasUnreadBytes(socket) || delay <= rpc.GetMinTimeout(socket) {
-		return false
-	}
-	// On a slow link a message takes longer than that, and heartbeats queue behind it. exchange.handleTick has the same exception.
-	return !rpc.HasReceivedWithin(socket, max(maxHeartbeatDelay, rpc.GetMinTimeout(socket)))
+	return !rpc.HasUnreadBytes(socket) && delay > rpc.GetMinTimeout(socket) && !h.isReceiving(stream)
+}
+
+// isReceiving reports whether bytes keep arriving from the node of stream. On a slow link a
+// message takes longer than maxHeartbeatDelay, and heartbeats queue behind it. exchange.handleTick has the same exception.
+func (h *pushHub) isReceiving(stream *pushStream) bool {
+	socket := h.cluster.client.pool.GetSocket(stream.address)
+	return rpc.HasReceivedWithin(socket, max(maxHeartbeatDelay, rpc.GetMinTimeout(socket)))
+}
+
+// isDelayedByLink reports whether stream is receiving, and this process has kept up with it since its last message was built.
+func (h *pushHub) isDelayedByLink(stream *pushStream) bool {
+	return h.resumedAt.Before(stream.builtAt) && h.isReceiving(stream) && !rpc.HasUnreadBytes(h.cluster.client.pool.GetSocket(stream.address))
 }
 
 // areAllStreamsOverdue is false unless several have subscriptions.
@@ -438,12 +446,15 @@ func (h *pushHub) handleTick(tickDelay time.Duration) bool {
 			continue
 		}
 		if isSilent := h.isSilent(stream, now); isSilent || h.isTooOld(stream.builtAt, now) {
+			kind := wire.PushUnavailable
 			if isSilent {
 				h.probedAt[nodeID] = getMonotonicTime()
 				actions = append(actions, func() { h.probeNode(nodeID, stream.probe) })
+			} else if h.isDelayedByLink(stream) { // Another join would be as late, whereas a page has no age limit.
+				kind = wire.PushRefused
 			}
 			for _, s := range h.removeStream(stream, isSilent) {
-				actions = append(actions, func() { s.receiver.endSubscription(s, wire.PushUnavailable, isSilent) })
+				actions = append(actions, func() { s.receiver.endSubscription(s, kind, isSilent) })
 			}
 		}
 		for _, s := range stream.subscriptions {
