@@ -25,8 +25,8 @@ A group is a name with its prefixes. Keying it by name alone would let a token f
 
 ## Changing a member's shards
 
-Each assignment stops the follower, after its handlers have returned, and starts another. Changing the shards of a running follower would save one root read per kept shard,
-and add states to the client's most intricate type. A takeover is dominated by the lease, so it was not built.
+Each assignment at first stopped the follower, after its handlers had returned, and started another. Changing the shards of a running follower seemed to save only one root read per kept shard.
+That was wrong for slow handlers, so [the follower now pauses](follower-pause.md).
 
 ## gRPC and HTTP
 
