@@ -80,6 +80,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Consumers
 
 - [Consumer groups](consumer-groups.md): leases, and the meaning of lag.
+- [One follower for all assignments](follower-pause.md): pausing instead of restarting.
 - [Stored cursors](stored-cursors.md): exclusive leases and fenced sinks.
 - [Expiry and holds](expiry-and-holds.md): expiring history under settings that may be stale.
 - [Slots](slots.md): holds that the cursor names and the shard enforces.
