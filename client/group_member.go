@@ -16,12 +16,13 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
-	// heartbeatsPerConfirmation makes a member send its cursors every 2 s.
-	heartbeatsPerConfirmation = 4
+	// confirmationInterval makes a member send its cursors with every fourth regular heartbeat.
+	confirmationInterval = wire.GroupHeartbeatInterval * 7 / 2
 	// coordinatorErrorInterval is the time without a coordinator after which OnError is called, and between the calls for one cause.
 	coordinatorErrorInterval = 10 * time.Second
 )
@@ -36,10 +37,12 @@ type groupMember struct {
 	prefixes  [][]byte
 	id        string
 	processID uint64
-	// isProxy is true if a node runs the member for a gRPC or HTTP stream.
-	isProxy bool
+	// isProxy is true if a node runs the member for a gRPC or HTTP consumer, and isPolled if that polls.
+	isProxy, isPolled bool
 	// isReassigned signals a change of assignedShards, and isReleased the end of the follower that read a shard.
 	isReassigned, isReleased chan struct{}
+	// isRenewalDue brings the next heartbeat forward, and isRenewed signals an answer.
+	isRenewalDue, isRenewed chan struct{}
 	// isRootCheckDue signals an addition to unverifiedRoots.
 	isRootCheckDue chan struct{}
 	// follower is nil while none runs, and without prefixes, since no shard is then idle.
@@ -49,6 +52,8 @@ type groupMember struct {
 	// The lists are sorted and immutable. blockedShards wait for another member, or for a confirmation.
 	assignedShards, followedShards, blockedShards []uint32
 	answerCount                                   uint64
+	// isAssignmentComplete is true if the last answer leaves the member waiting for no shard.
+	isAssignmentComplete bool
 	// cursors has the last handled or loaded cursor of each listed shard, and of each released one until
 	// the coordinator has it. With StoreCursors, leases takes its place.
 	cursors map[uint32]Cursor
@@ -64,8 +69,8 @@ type groupMember struct {
 	retention   time.Duration
 	// handlerStarts has the start of each running handler call, by shard.
 	handlerStarts map[uint32]time.Time
-	// leaseEnd is the earliest time at which the membership may expire.
-	leaseEnd time.Time
+	// leaseEnd is the earliest time at which the membership may expire, and heartbeatStartedAt the start of the last heartbeat.
+	leaseEnd, heartbeatStartedAt time.Time
 	// needsRestart is true until the next follower: from scheduleRestartIfLeaseExpired or, with StoreCursors, from a new lease of a
 	// followed shard or the renewal of an expired membership.
 	needsRestart bool
@@ -87,7 +92,7 @@ func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte)
 	}
 	return &groupMember{cluster: cluster, options: options, prefixes: prefixes, id: id, processID: 1 + rand.Uint64N(math.MaxUint64),
 		isReassigned: make(chan struct{}, 1), isReleased: make(chan struct{}, 1), cursors: map[uint32]Cursor{}, deliveredGenerations: map[uint32]uint64{},
-		isRootCheckDue: make(chan struct{}, 1), unverifiedRoots: map[uint32]deliveredRoot{},
+		isRenewalDue: make(chan struct{}, 1), isRenewed: make(chan struct{}, 1), isRootCheckDue: make(chan struct{}, 1), unverifiedRoots: map[uint32]deliveredRoot{},
 		newestRoots: map[uint32]deliveredRoot{}, handlerStarts: map[uint32]time.Time{}, leaseEnd: time.Now().Add(wire.GroupLeaseDuration)}
 }
 
@@ -95,10 +100,21 @@ func newGroupMember(cluster *cluster, options *FollowOptions, prefixes [][]byte)
 func (m *groupMember) runHeartbeats(ctx context.Context) error {
 	var address string
 	var replacedProcessID uint64
+	var confirmedAt time.Time
 	answeredAt := time.Now()
-	for heartbeatCount, failureCount := 0, 0; ; heartbeatCount++ {
+	if observer, isObserver := rpc.GetPageQuota(ctx).(rpc.MembershipObserver); isObserver {
+		m.isPolled = true
+		observer.SetMembership(m)
+	}
+	for failureCount := 0; ; {
+		m.mutex.Lock()
 		startedAt := time.Now()
-		heartbeat := m.buildHeartbeat(heartbeatCount%heartbeatsPerConfirmation == 0)
+		m.heartbeatStartedAt = startedAt
+		m.mutex.Unlock()
+		heartbeat := m.buildHeartbeat(startedAt.Sub(confirmedAt) >= confirmationInterval)
+		if heartbeat.NeedsLeases {
+			confirmedAt = startedAt
+		}
 		heartbeat.ReplacedProcessId = replacedProcessID
 		if f := m.follower.Load(); f != nil && heartbeat.NeedsLeases {
 			heartbeat.IdleShards, heartbeat.IdleGenerations = f.listIdleShards()
@@ -137,6 +153,7 @@ func (m *groupMember) runHeartbeats(ctx context.Context) error {
 		select {
 		case <-time.After(delay):
 		case <-m.isReleased:
+		case <-m.isRenewalDue:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -183,7 +200,11 @@ func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartb
 		Group: options.Group, Prefixes: m.prefixes, Member: m.id, RunId: options.GroupRunID, NeedsKeepAlive: options.NeedsKeepAlive,
 		Shards:        mergeShards(m.assignedShards, m.followedShards),
 		StoresCursors: options.StoreCursors, HasFencedSink: options.FencedSink, IsStandbyOnly: options.StandbyOnly, DefersConfirmation: options.DeferConfirmation,
-		ProcessId: m.processID, AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
+		AnswerCount: m.answerCount, NeedsLeases: hasAllCursors, IsConfirmationOptional: m.isProxy && !options.StoreCursors,
+	}
+	// A polled member outlasts its consumer's departure, unless the coordinator ends the process.
+	if options.StoreCursors || m.isPolled {
+		heartbeat.ProcessId = m.processID
 	}
 	heartbeat.IsStalled = m.isStalled()
 	m.leases.AddToHeartbeat(heartbeat, options.DeferConfirmation)
@@ -220,6 +241,8 @@ func (m *groupMember) adoptAssignment(heartbeat *rootdiffv1.GroupHeartbeat, assi
 		m.needsRestart = m.needsRestart || hasNewLease || hasExpired && len(m.followedShards) > 0
 	}
 	m.answerCount++
+	m.isAssignmentComplete = !assignment.IsIncomplete && len(shards) == len(assignment.Shards)
+	wait.Notify(m.isRenewed)
 	m.hasLeaseGap, m.leaseEnd = m.hasLeaseGap || hasExpired, sentAt.Add(wire.GroupLeaseDuration)
 	m.recordBlockingMembers(assignment.BlockingMembers)
 	if m.answerCount == 1 || m.needsRestart || !slices.Equal(m.assignedShards, shards) {
@@ -342,10 +365,10 @@ func (m *groupMember) handleBatch(ctx context.Context, batch *Batch, handler fun
 	defer m.mutex.Unlock()
 	delete(m.handlerStarts, shard)
 	switch {
+	case err != nil && m.isProxy: // It has passed on no part of the batch, and discards no other.
 	case err != nil:
 		m.hasFailedBatch = m.hasFailedBatch || m.options.DeferConfirmation
-		// A proxy passes on all of a batch or nothing, and a fenced sink ignores a late part.
-		if lease != nil && needsConfirmation && !m.isProxy && !m.options.FencedSink {
+		if lease != nil && needsConfirmation && !m.options.FencedSink {
 			lease.RecordFailedBatch(receipt)
 		}
 	case lease != nil:

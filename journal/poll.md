@@ -21,6 +21,23 @@ Between polls the follow requests no page and merges its pushes, so the consumer
 - A member with stored cursors has no cursors to pass, and a later confirmation would cover a lost response. So it passes the last response's cursors, which both confirm it and prove that it arrived.
 - Behind a load balancer every poll may start a follow. The parked ones therefore share an eighth of the memory budget, the oldest ends first, and a first response waits up to a second for every shard, so that slow shards are not starved.
 
+## Sessions of members
+
+Testers found twelve bugs, most because a session held state that no request names. A member with stored cursors is the hard case: after an empty response it passes no cursors at all.
+
+| How a poll proves that it continues a session | Verdict |
+|---|---|
+| Its cursors equal the last response's | An empty response from another node looks the same |
+| The session's lease has not expired | A process that was replaced learns of it up to 500 ms later. The simulation returns to the first node within that time |
+| A token in every request | It changes the protocol, and released consumers lack it |
+| A renewal after the response's last read | It is sufficient, but adds a serial round trip, with the forwarder's 20 ms, to every response |
+| **A renewal that starts after the poll has arrived** | Chosen. It overlaps with the poll's confirmation |
+
+That renewal leaves one case. An abandoned poll starts a session, which joins and reads a page, while the consumer gets a later page from the replaced session. So a session that has delivered nothing is not continued with a page.
+
+`TestPolledCopiesEqualTheWrites` runs ten pollers of all kinds, which change nodes, lose responses, delay requests and get evicted, beside node faults. Its first version passed on the old code: with steady writes, no response is empty.
+With quiet rounds, and a check that no older batch follows a newer one, 3 of 4 seeds fail there.
+
 ## Limits
 
 A poll carries every shard's cursor: 56 KB for 512 shards. A [continuation](language-clients.md) has since removed that cost.

@@ -171,6 +171,7 @@ type GroupHeartbeat struct {
 	// has no lag until its first confirmation.
 	IsConfirmationOptional bool `protobuf:"varint,16,opt,name=is_confirmation_optional,json=isConfirmationOptional,proto3" json:"is_confirmation_optional,omitempty"`
 	// With stores_cursors: a random number other than 0, and the number of answers that this process has adopted.
+	// Without it, a process_id makes the consumer's departure end the process.
 	ProcessId   uint64 `protobuf:"fixed64,17,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	AnswerCount uint64 `protobuf:"varint,18,opt,name=answer_count,json=answerCount,proto3" json:"answer_count,omitempty"`
 	// As in FollowRequest.
@@ -498,8 +499,10 @@ type GroupAssignment struct {
 	// Unless 0, the heartbeat had an answer_count of 0 and no effect, because this process has the same member. Repeat it
 	// with replaced_process_id, which a delayed heartbeat of an earlier process cannot have.
 	OtherProcessId uint64 `protobuf:"fixed64,7,opt,name=other_process_id,json=otherProcessId,proto3" json:"other_process_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The member waits for further shards, or some shard is not yet intended for any member.
+	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
@@ -565,6 +568,13 @@ func (x *GroupAssignment) GetOtherProcessId() uint64 {
 		return x.OtherProcessId
 	}
 	return 0
+}
+
+func (x *GroupAssignment) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // When id changes, finish the shard's batches and continue from cursor, with reverted keys.
@@ -834,13 +844,14 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
-	"\x10has_failed_batch\x18\x06 \x01(\bR\x0ehasFailedBatch\"\x84\x02\n" +
+	"\x10has_failed_batch\x18\x06 \x01(\bR\x0ehasFailedBatch\"\xa9\x02\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
 	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12F\n" +
 	"\x10blocking_members\x18\x06 \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\x12(\n" +
-	"\x10other_process_id\x18\a \x01(\x06R\x0eotherProcessIdJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x01\n" +
+	"\x10other_process_id\x18\a \x01(\x06R\x0eotherProcessId\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncompleteJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x01\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +

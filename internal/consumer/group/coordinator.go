@@ -96,6 +96,7 @@ func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, t
 		}
 		results[index].Assignment = g.buildAssignment(heartbeat, now)
 		results[index].Assignment.BlockingMembers = blockers[g]
+		results[index].Assignment.IsIncomplete = g.isIncomplete(heartbeat.Member, results[index].Assignment.Shards)
 	}
 	return results
 }

@@ -52,14 +52,14 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		Group: strings.Clone(name), Member: strings.Clone(member), Prefixes: keyspace.NormalizePrefixes(heartbeat.Prefixes),
 		IsLeaving: heartbeat.IsLeaving, NeedsKeepAlive: heartbeat.NeedsKeepAlive, IsConfirmation: heartbeat.IsConfirmation,
 		IsConfirmationOptional: heartbeat.IsConfirmationOptional, IsStalled: heartbeat.IsStalled, ReplacedProcessId: heartbeat.ReplacedProcessId,
-		IsStandbyOnly: heartbeat.IsStandbyOnly, RunId: strings.Clone(heartbeat.RunId),
+		IsStandbyOnly: heartbeat.IsStandbyOnly, RunId: strings.Clone(heartbeat.RunId), ProcessId: heartbeat.ProcessId,
 	}
 	if heartbeat.StoresCursors {
 		if heartbeat.ProcessId == 0 {
 			return nil, apierror.New(apierror.InvalidArgument, "stores_cursors is set: expected a process_id other than 0")
 		}
 		valid.StoresCursors, valid.HasFencedSink = true, heartbeat.HasFencedSink
-		valid.ProcessId, valid.AnswerCount, valid.DefersConfirmation = heartbeat.ProcessId, heartbeat.AnswerCount, heartbeat.DefersConfirmation
+		valid.AnswerCount, valid.DefersConfirmation = heartbeat.AnswerCount, heartbeat.DefersConfirmation
 		valid.NeedsLeases, valid.IsLast = heartbeat.NeedsLeases, heartbeat.IsLast
 	}
 	shardLimit := getShardLimit(topology)

@@ -22,6 +22,8 @@ type followOutput interface {
 	rpc.PageQuota
 	appendBatch(context.Context, *client.Batch) error
 	appendAssignment(context.Context, *rootdiffv1.Assignment) error
+	// requestCursors follows the gain of a shard by a member with its own cursors. The follow ends with its error.
+	requestCursors(context.Context) error
 	setHeartbeat(staleShards []uint32)
 	addWarning(warning string)
 }
@@ -41,6 +43,8 @@ func (o streamOutput) appendBatch(ctx context.Context, batch *client.Batch) erro
 func (o streamOutput) appendAssignment(ctx context.Context, assignment *rootdiffv1.Assignment) error {
 	return o.appendData(ctx, func(buffer []byte) []byte { return o.sink.appendAssignment(buffer, assignment) })
 }
+
+func (o streamOutput) requestCursors(context.Context) error { return errShardsGained }
 
 func getFollowedShards(request *rootdiffv1.FollowRequest) wire.ShardSelection {
 	return wire.ShardSelection{Shards: request.Shards, PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount, Prefixes: request.Prefixes}
@@ -125,7 +129,7 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 			}
 		}
 		assignedCount := 0
-		if err := addGroupOptions(&options, request, connection, cancel, func(assignment *rootdiffv1.Assignment) error {
+		if err := addGroupOptions(&options, request, connection, cancel, func() error { return output.requestCursors(ctx) }, func(assignment *rootdiffv1.Assignment) error {
 			if err := f.account.ReserveResident((len(assignment.Shards) - assignedCount) * groupCursorCount * f.cursorBytes); err != nil {
 				return err
 			}

@@ -20,6 +20,8 @@ import (
 // memberEventIDPrefix precedes the member ID in the event IDs of a stream whose cursors the cluster stores.
 const memberEventIDPrefix = "member:"
 
+var errShardsGained = apierror.New(apierror.Unavailable, "the member was assigned further shards; open the stream again at once, with the stored cursors")
+
 // storesCursors reports whether the cluster stores the cursors of a group member.
 func storesCursors(request *rootdiffv1.FollowRequest) bool {
 	return request.Member == "" || wire.IsGeneratedMemberID(request.Member) || request.StoreCursors || request.FencedSink
@@ -38,7 +40,7 @@ func generateMemberID(connection net.Conn) string {
 // The stream of a member that stores its own cursors ends when it gains a shard, because the cursor in its
 // request may be hours old by then. Its fixed ID keeps the shards for it until it has reconnected.
 func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRequest, connection net.Conn, endStream context.CancelCauseFunc,
-	sendAssignment func(*rootdiffv1.Assignment) error) error {
+	requestCursors func() error, sendAssignment func(*rootdiffv1.Assignment) error) error {
 	options.Group, options.GroupMember, options.GroupRunID, options.NeedsKeepAlive = request.Group, request.Member, request.RunId, request.KeepAlive
 	options.StoreCursors, options.FencedSink = storesCursors(request), request.FencedSink
 	if request.Member == "" {
@@ -56,8 +58,7 @@ func addGroupOptions(options *client.FollowOptions, request *rootdiffv1.FollowRe
 		hasGainedShard := !isFirst && slices.ContainsFunc(shards, func(shard uint32) bool { return !slices.Contains(previousShards, shard) })
 		previousShards, isFirst = shards, false
 		if hasGainedShard && !options.StoreCursors {
-			endStream(apierror.New(apierror.Unavailable, "member %q was assigned further shards; open the stream again at once, with the stored cursors",
-				request.Member))
+			endStream(requestCursors())
 		} else if err := sendAssignment(&rootdiffv1.Assignment{Shards: shards, Member: options.GroupMember}); err != nil {
 			endStream(err)
 		}

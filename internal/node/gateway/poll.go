@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -24,7 +25,7 @@ import (
 
 // A poll's cursors alone decide its answer, so any node can serve it. Starting a follow costs a read per shard, though, and a
 // group's member must outlast a request. So the node keeps the follow as a session, which the next poll continues if it
-// has the cursors of the last response, or the continuation that stands for them.
+// has the cursors of the last response, or the continuation that stands for them. Ending a session at any time costs only work.
 
 const defaultPollWait, maxPollWait = 30 * time.Second, 5 * time.Minute
 
@@ -58,13 +59,10 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 	if err := authorizeFollow(ctx, request); err != nil {
 		return nil, nil, err
 	}
-	deadline, cursors := time.Now().Add(timeout), request.Cursors
-	if hasStoredCursors(request) && len(cursors) > 0 {
-		confirmation := client.Confirmation{Group: request.Group, Prefixes: request.Prefixes}
-		for _, cursor := range cursors {
-			confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
-		}
-		if err := g.client.ConfirmCursors(ctx, confirmation); err != nil {
+	arrivedAt, cursors, key := time.Now(), request.Cursors, computePollKey(ctx, request, isJSON)
+	if hasStoredCursors(request) {
+		g.parkedPolls.requestRenewals(key, arrivedAt) // They overlap with the confirmation.
+		if err := g.confirmLastResponse(ctx, request); err != nil {
 			return nil, nil, err
 		}
 		request.Cursors = nil
@@ -75,7 +73,6 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 		defer account.Close()
 		return nil, &rootdiffv1.PollResponse{Assignment: &rootdiffv1.Assignment{Member: generateMemberID(account.FindConnection())}}, nil
 	}
-	key := computePollKey(ctx, request, isJSON)
 	session := g.parkedPolls.takeSession(key, cursors, continuation)
 	for isNew := session == nil; ; isNew = true {
 		if isNew && continuation != "" {
@@ -87,10 +84,10 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 				return nil, nil, err
 			}
 		}
-		batches, response, err := session.collectResponse(ctx, deadline)
+		batches, response, err := session.collectResponse(ctx, arrivedAt, arrivedAt.Add(timeout))
 		if err != nil {
-			// An earlier session may have ended because its own request is out of date, as when its member has gained shards.
-			if session.close(); isNew || ctx.Err() != nil {
+			// An earlier session may have ended for a reason of its own, such as its replacement. A refused cursor is this poll's too.
+			if session.close(); isNew || ctx.Err() != nil || errors.Is(err, apierror.Resnapshot) {
 				return nil, nil, err
 			}
 			continue
@@ -101,6 +98,22 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 		g.parkedPolls.parkSession(session, key, response.Continuation, g.budget.GetLimitBytes())
 		return batches, response, nil
 	}
+}
+
+// confirmLastResponse ignores the cursors of another cluster or of a removed group. The member then joins, and gets snapshots.
+func (g *Gateway) confirmLastResponse(ctx context.Context, request *rootdiffv1.FollowRequest) error {
+	if len(request.Cursors) == 0 {
+		return nil
+	}
+	confirmation := client.Confirmation{Group: request.Group, Prefixes: request.Prefixes}
+	for _, cursor := range request.Cursors {
+		confirmation.Cursors = append(confirmation.Cursors, client.Cursor(cursor))
+	}
+	err := g.client.ConfirmCursors(ctx, confirmation)
+	if errors.Is(err, apierror.Resnapshot) || errors.Is(err, apierror.NotFound) {
+		return nil
+	}
+	return err
 }
 
 func (s storeServer) Poll(ctx context.Context, request *rootdiffv1.PollRequest) (*rootdiffv1.PollResponse, error) {

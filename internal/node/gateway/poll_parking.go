@@ -7,31 +7,35 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
 const (
 	// maxParkedTime ends a session whose consumer has not polled again. A member then leaves its group.
 	maxParkedTime = time.Minute
-	// The parked sessions hold at most the budget divided by parkedBudgetDivisor. The oldest ends first.
+	// The caches of the parked sessions hold at most the budget divided by parkedBudgetDivisor, and so do the memberships.
 	parkedBudgetDivisor = 8
 )
 
 // parkedSessions holds the poll sessions between their polls. Its mutex precedes theirs. The zero value is empty.
+//
+// The oldest cache is evicted first. It is the whole session, or only the pages of a member's. No membership is evicted.
 type parkedSessions struct {
-	mutex     sync.Mutex
-	byKey     map[pollKey][]*pollSession
-	byAge     list.List // Of *pollSession.
-	sizeBytes int64
+	mutex sync.Mutex
+	byKey map[pollKey][]*pollSession
+	// byAge has the *pollSession that have a cache, which take sizeBytes.
+	byAge                      list.List
+	sizeBytes, membershipBytes int64
 }
 
 // parkedEntry is the part of a pollSession that parkedSessions.mutex guards.
 type parkedEntry struct {
 	key          pollKey
 	continuation string
-	// element is nil unless the session is parked.
-	element     *list.Element
-	parkedBytes int64
-	expiry      *time.Timer
+	// element is nil unless the session is in byAge, and expiry unless it is parked.
+	element                     *list.Element
+	expiry                      *time.Timer
+	cacheBytes, membershipBytes int64
 }
 
 func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation string, budgetBytes int64) {
@@ -40,55 +44,94 @@ func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation s
 	if p.byKey == nil {
 		p.byKey = map[pollKey][]*pollSession{}
 	}
-	element := p.byAge.PushBack(s)
-	s.parkedEntry = parkedEntry{key, continuation, element, s.getParkedBytes(), time.AfterFunc(maxParkedTime, func() {
+	var expiry *time.Timer
+	expiry = time.AfterFunc(maxParkedTime, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if s.element == element {
+		if s.expiry == expiry {
 			p.removeSession(s).cancel()
 		}
-	})}
-	p.byKey[key], p.sizeBytes = append(p.byKey[key], s), p.sizeBytes+s.parkedBytes
+	})
+	s.parkedEntry = parkedEntry{key: key, continuation: continuation, element: p.byAge.PushBack(s), expiry: expiry}
+	s.cacheBytes, s.membershipBytes = s.getParkedBytes()
+	p.byKey[key], p.sizeBytes, p.membershipBytes = append(p.byKey[key], s), p.sizeBytes+s.cacheBytes, p.membershipBytes+s.membershipBytes
 	for p.sizeBytes > budgetBytes/parkedBudgetDivisor && p.byAge.Len() > 1 {
-		p.removeSession(p.byAge.Front().Value.(*pollSession)).cancel()
+		p.evictCache(p.byAge.Front().Value.(*pollSession))
 	}
 }
 
-// removeSession requires the mutex, and returns s.
+// evictCache requires the mutex, as do removeCache and removeSession.
+func (p *parkedSessions) evictCache(s *pollSession) {
+	if s.request.Group == "" {
+		p.removeSession(s).cancel()
+	} else {
+		p.removeCache(s)
+		s.dropPages()
+	}
+}
+
+func (p *parkedSessions) removeCache(s *pollSession) {
+	if s.element != nil {
+		p.byAge.Remove(s.element)
+		s.element, p.sizeBytes = nil, p.sizeBytes-s.cacheBytes
+	}
+}
+
+// removeSession returns s.
 func (p *parkedSessions) removeSession(s *pollSession) *pollSession {
 	s.expiry.Stop()
-	p.byAge.Remove(s.element)
+	p.removeCache(s)
 	if p.byKey[s.key] = slices.DeleteFunc(p.byKey[s.key], func(other *pollSession) bool { return other == s }); len(p.byKey[s.key]) == 0 {
 		delete(p.byKey, s.key)
 	}
-	s.element, p.sizeBytes = nil, p.sizeBytes-s.parkedBytes
+	s.expiry, p.membershipBytes = nil, p.membershipBytes-s.membershipBytes
 	return s
 }
 
-// takeSession returns the session that a poll with cursors or a continuation continues, or nil. It closes a member's session that a poll
-// with cursors does not continue, since the new one has the same ID.
-func (p *parkedSessions) takeSession(key pollKey, cursors []string, continuation string) *pollSession {
+// admitMember refuses a new member while the parked memberships fill their share of the budget.
+func (p *parkedSessions) admitMember(budgetBytes int64) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if limitBytes := budgetBytes / parkedBudgetDivisor; p.membershipBytes >= limitBytes {
+		return apierror.New(apierror.Overloaded, "this node holds %d bytes for polling group members; limit is %d", p.membershipBytes, limitBytes)
+	}
+	return nil
+}
+
+// requestRenewals starts the renewal that a member's session needs for a poll that arrived at arrivedAt.
+func (p *parkedSessions) requestRenewals(key pollKey, arrivedAt time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, s := range p.byKey[key] {
+		s.requestRenewal(arrivedAt)
+	}
+}
+
+// takeSession returns the session that a poll with cursors or a continuation continues, or nil. A poll with cursors closes its
+// member's other sessions, since they have the same ID.
+func (p *parkedSessions) takeSession(key pollKey, cursors []string, continuation string) (continued *pollSession) {
 	cursorSet := make(map[client.Cursor]bool, len(cursors))
 	for _, cursor := range cursors {
 		cursorSet[client.Cursor(cursor)] = true
 	}
+	var superseded []*pollSession
 	p.mutex.Lock()
 	for _, s := range slices.Backward(p.byKey[key]) {
-		isContinued := s.continuation == continuation
-		if continuation == "" {
-			isContinued = s.isContinuedBy(cursorSet)
+		if continued == nil && s.isContinuedBy(cursorSet, continuation) {
+			continued = s
+		} else if s.request.Group != "" && continuation == "" {
+			superseded = append(superseded, s)
 		}
-		if !isContinued && (s.request.Group == "" || continuation != "") {
-			continue
-		}
+	}
+	if continued != nil {
+		p.removeSession(continued)
+	}
+	for _, s := range superseded {
 		p.removeSession(s)
-		p.mutex.Unlock()
-		if isContinued {
-			return s
-		}
-		s.close()
-		return nil
 	}
 	p.mutex.Unlock()
-	return nil
+	for _, s := range superseded {
+		s.close()
+	}
+	return continued
 }

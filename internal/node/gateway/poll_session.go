@@ -15,12 +15,16 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 const (
-	// A session's first response waits up to firstRoundTimeout for every shard, so that a consumer whose polls reach no
-	// session does not get only the fastest shards.
-	firstRoundTimeout = time.Second
+	// A consumer whose polls reach no session must not get only the fastest shards. So a session reads them in a random order, and its
+	// first response waits up to firstRoundTimeout for every shard. That may have maxFirstRoundBytes. Its pages stop exceeding
+	// wire.FirstPageBytes once they have done so by maxExcessBytes in all.
+	firstRoundTimeout  = time.Second
+	maxFirstRoundBytes = 6 * streamChunkBytes
+	maxExcessBytes     = streamChunkBytes / 2
 	// pollBatchingDelay lets the batches that are ready share a response.
 	pollBatchingDelay = 2 * time.Millisecond
 	// backlogCheckInterval is how often a poll that follows one without caught_up checks whether it has caught up without a batch.
@@ -38,34 +42,46 @@ type pollSession struct {
 	// ended is closed once the follow has returned err.
 	ended chan struct{}
 	err   error
-	// isOpened wakes the handler, and isChanged the poll.
-	isOpened, isChanged chan struct{}
+	// isChanged wakes the poll.
+	isChanged chan struct{}
+	// selectedShards can hold keys of the request. A restore has vacated any other shard that gets a batch.
+	selectedShards []uint32
 	parkedEntry
 
 	mutex sync.Mutex // Guards the fields below.
+	pollMember
+	// followWake, unless nil, is closed when a poll starts.
+	followWake chan struct{}
 	// response is nil between polls. batches belong to it, and hasNews is true if the consumer must act on either.
 	response *rootdiffv1.PollResponse
 	batches  []byte
 	hasNews  bool
+	// excessBytes counts toward maxExcessBytes while isFirstRound.
+	isFirstRound bool
+	excessBytes  int
 	// cursors are those that the next poll must have.
 	cursors map[uint32]client.Cursor
-	// isCaughtUp has each shard that has had a batch, of shardCount. That is -1 before a group's first assignment.
+	// shards are selectedShards or the assigned ones, sorted. isCaughtUp has each of them that has had a batch.
+	shards     []uint32
 	isCaughtUp map[uint32]bool
-	shardCount int
-	assignment *rootdiffv1.Assignment
 	// hasBacklog is nil while no follower runs. wasCaughtUp is what the last response said.
 	hasBacklog  func() bool
 	wasCaughtUp bool
 	heartbeat   *rootdiffv1.Heartbeat
 	warning     string
-	// startedAt is the start of the last poll.
-	startedAt, heartbeatAt time.Time
+	// arrivedAt is the arrival of the last poll. roundStartedAt is when that got the session, or a later change of the assignment.
+	arrivedAt, roundStartedAt, heartbeatAt time.Time
 	// pageBytes is what the follow holds. Between polls it may grow to maxPageBytes, and pageWake waits for the next.
 	pageBytes, maxPageBytes int
 	pageWake                chan struct{}
 }
 
 func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.FollowRequest, isJSON bool, encode batchEncoder) (*pollSession, error) {
+	if request.Group != "" {
+		if err := g.parkedPolls.admitMember(g.budget.GetLimitBytes()); err != nil {
+			return nil, err
+		}
+	}
 	request = proto.CloneOf(request)
 	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	account := g.budget.OpenAccount(sessionContext, nil)
@@ -80,11 +96,11 @@ func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.Foll
 		return nil, err
 	}
 	s := &pollSession{pageQuota: pageQuota{account, isJSON}, request: request, encode: encode, cancel: cancel, ended: make(chan struct{}),
-		isOpened: make(chan struct{}, 1), isChanged: make(chan struct{}, 1), cursors: map[uint32]client.Cursor{}, isCaughtUp: map[uint32]bool{}, shardCount: -1}
+		isChanged: make(chan struct{}, 1), selectedShards: shards, cursors: map[uint32]client.Cursor{}, isCaughtUp: map[uint32]bool{}}
 	// An idle shard may get no batch, and its cursor must still match. An assignment removes those of other members.
 	maps.Copy(s.cursors, follow.cursors)
 	if request.Group == "" {
-		s.shardCount = len(shards)
+		s.shards = shards
 	}
 	go func() {
 		defer close(s.ended)
@@ -100,32 +116,40 @@ func (s *pollSession) close() {
 	<-s.ended
 }
 
-// isContinuedBy reports whether a poll with cursors has applied every response. A member with its own cursors also passes
-// those of other members.
-func (s *pollSession) isContinuedBy(cursors map[client.Cursor]bool) bool {
+// isContinuedBy reports whether a poll with cursors or a continuation has applied every response, and the session can answer it. A member
+// with its own cursors also passes those of other members. It requires parkedSessions.mutex.
+func (s *pollSession) isContinuedBy(cursors map[client.Cursor]bool, continuation string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.needsCursors || s.hasUnprovenPages() {
+		return false
+	}
+	if continuation != "" {
+		return continuation == s.continuation
+	}
 	for _, expected := range s.cursors {
 		if !cursors[expected] {
 			return false
 		}
 	}
-	return s.request.Group != "" || len(cursors) == len(s.cursors)
+	return len(cursors) == len(s.cursors) || hasStoredCursors(s.request) || s.request.Group != "" && !s.hasCursorOfUnreadShard(cursors)
 }
 
-// collectResponse serves one poll. After an error the session must be closed.
-func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (batches []byte, response *rootdiffv1.PollResponse, err error) {
+// collectResponse serves one poll. It fails if the follow has ended, whatever that has delivered, and the session must then be closed.
+func (s *pollSession) collectResponse(ctx context.Context, arrivedAt, deadline time.Time) (batches []byte, response *rootdiffv1.PollResponse, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isFirst := s.startedAt.IsZero()
-	s.response, s.hasNews, s.startedAt = new(rootdiffv1.PollResponse), false, time.Now()
+	isFirst := s.arrivedAt.IsZero()
+	s.response, s.hasNews, s.isEvicted, s.arrivedAt, s.roundStartedAt = new(rootdiffv1.PollResponse), s.needsCursors, false, arrivedAt, time.Now()
 	if hasStoredCursors(s.request) {
 		clear(s.cursors)
 	}
-	wait.Notify(s.isOpened)
+	s.wakeFollow()
 	wait.Notify(s.pageWake)
-	if isFirst {
-		s.waitUntil(ctx, s.startedAt.Add(firstRoundTimeout), func() bool { return len(s.isCaughtUp) >= s.shardCount && s.shardCount >= 0 })
+	if s.isFirstRound = isFirst; isFirst {
+		s.waitUntil(ctx, s.roundStartedAt.Add(firstRoundTimeout), s.haveAllShardsHadBatches)
+		s.isFirstRound = false
+		wait.Notify(s.pageWake)
 	}
 	if isFirst || s.wasCaughtUp {
 		s.waitUntil(ctx, deadline, func() bool { return s.hasNews })
@@ -133,6 +157,10 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 		s.waitForCatchUp(ctx, deadline)
 	}
 	s.waitUntil(ctx, time.Now().Add(pollBatchingDelay), func() bool { return false })
+	if hasStoredCursors(s.request) {
+		// Both rules of poll_member.go would otherwise starve a member whose polls do not wait.
+		s.waitUntil(ctx, s.roundStartedAt.Add(firstRoundTimeout), func() bool { return !s.isVerifying && (s.hasDelivered || len(s.shards) == 0) })
+	}
 	// The batches of a first poll were all read after its start. Those of an earlier poll say nothing about later changes.
 	s.wasCaughtUp = (isFirst || s.checkNoBacklog()) && s.haveAllShardsCaughtUp()
 
@@ -142,7 +170,7 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	if ctx.Err() != nil {
 		return nil, nil, context.Cause(ctx)
 	}
-	if s.hasEnded() && !s.hasNews {
+	if s.hasEnded() {
 		return nil, nil, s.err
 	}
 	// Each response has the assignment, since a poll's cursors do not show that one without batches was lost.
@@ -154,16 +182,21 @@ func (s *pollSession) collectResponse(ctx context.Context, deadline time.Time) (
 	return batches, response, nil
 }
 
-// haveAllShardsCaughtUp reports whether the last batch of each shard had caught up.
+func (s *pollSession) haveAllShardsHadBatches() bool {
+	return (s.request.Group == "" || s.assignment != nil) && len(s.isCaughtUp) == len(s.shards)
+}
+
+// haveAllShardsCaughtUp reports whether the last batch of each shard had caught up, and a member waits for no further shard.
 func (s *pollSession) haveAllShardsCaughtUp() bool {
-	return s.shardCount >= 0 && len(s.isCaughtUp) >= s.shardCount && !slices.Contains(slices.Collect(maps.Values(s.isCaughtUp)), false)
+	return s.haveAllShardsHadBatches() && !slices.Contains(slices.Collect(maps.Values(s.isCaughtUp)), false) &&
+		(s.request.Group == "" || s.membership.IsAssignmentFinal(s.shards))
 }
 
 // checkNoBacklog releases the mutex, which follows that of the follower.
 func (s *pollSession) checkNoBacklog() bool {
 	hasBacklog := s.hasBacklog
 	if hasBacklog == nil {
-		return s.shardCount == 0
+		return len(s.shards) == 0
 	}
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
@@ -196,7 +229,9 @@ func (s *pollSession) hasEnded() bool {
 	}
 }
 
-func (s *pollSession) isFull() bool { return len(s.batches) >= streamChunkBytes }
+func (s *pollSession) isFull() bool {
+	return len(s.batches) >= streamChunkBytes && (!s.isFirstRound || s.pageBytes == 0)
+}
 
 // waitUntil also returns if the response is full, or the poll or the follow has ended. It releases the mutex while it waits.
 func (s *pollSession) waitUntil(ctx context.Context, deadline time.Time, isDone func() bool) {
@@ -212,48 +247,67 @@ func (s *pollSession) waitUntil(ctx context.Context, deadline time.Time, isDone 
 	}
 }
 
-// updateResponse calls update under the mutex, once a poll has room.
-func (s *pollSession) updateResponse(ctx context.Context, update func()) error {
-	s.mutex.Lock()
-	for s.response == nil || s.isFull() {
-		s.mutex.Unlock()
-		select {
-		case <-s.isOpened:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		s.mutex.Lock()
+// hasRoom reports whether a poll accepts a batch. It requires the mutex, as do the next two functions.
+func (s *pollSession) hasRoom() bool { return s.response != nil && !s.isFull() }
+
+// waitForPoll releases the mutex until the next wakeFollow.
+func (s *pollSession) waitForPoll(ctx context.Context) error {
+	if s.followWake == nil {
+		s.followWake = make(chan struct{})
 	}
+	wake := s.followWake
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	select {
+	case <-wake:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *pollSession) wakeFollow() {
+	if s.followWake != nil {
+		close(s.followWake)
+		s.followWake = nil
+	}
+}
+
+// appendBatch omits a batch that only repeats the poll's cursor, unless it ends a backlog.
+func (s *pollSession) appendBatch(ctx context.Context, batch *client.Batch) (err error) {
+	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	update()
-	wait.Notify(s.isChanged)
+	if s.isFirstRound && len(s.batches)+estimateEncodedBytes(batch.Changes, s.isJSON) > maxFirstRoundBytes && len(s.batches) >= streamChunkBytes {
+		s.isFirstRound = false
+		wait.Notify(s.isChanged)
+	}
+	for err == nil && (!s.hasRoom() || hasStoredCursors(s.request) && !s.verifiedAt.Equal(s.arrivedAt)) {
+		switch {
+		case s.isEvicted:
+			err = s.membership.ScheduleRestart()
+		case s.hasRoom():
+			err = s.verifyLeases(ctx)
+		default:
+			err = s.waitForPoll(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer wait.Notify(s.isChanged)
+	wasCaughtUp, hasHadBatch := s.isCaughtUp[batch.Shard]
+	if containsShard(s.shards, batch.Shard) {
+		s.isCaughtUp[batch.Shard] = batch.CaughtUp || !containsShard(s.selectedShards, batch.Shard)
+	}
+	isNews := len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd || hasHadBatch && !wasCaughtUp
+	if !isNews && batch.Cursor == batch.PreviousCursor {
+		return nil
+	}
+	chargedBytes := cap(s.batches)
+	s.batches = s.encode(bulkencode.GrowForChanges(s.batches, batch.Changes), batch)
+	s.Charge(cap(s.batches) - chargedBytes)
+	s.cursors[batch.Shard], s.hasNews, s.hasDelivered = batch.Cursor, s.hasNews || isNews, true
 	return nil
-}
-
-// appendBatch omits a shard's first batch if that only repeats the poll's cursor.
-func (s *pollSession) appendBatch(ctx context.Context, batch *client.Batch) error {
-	return s.updateResponse(ctx, func() {
-		wasCaughtUp, hasHadBatch := s.isCaughtUp[batch.Shard]
-		s.isCaughtUp[batch.Shard] = batch.CaughtUp
-		hasEffect := len(batch.Changes) > 0 || batch.SnapshotBegin || batch.SnapshotEnd
-		if !hasHadBatch && !hasEffect && batch.Cursor == batch.PreviousCursor {
-			return
-		}
-		chargedBytes := cap(s.batches)
-		s.batches = s.encode(bulkencode.GrowForChanges(s.batches, batch.Changes), batch)
-		s.Charge(cap(s.batches) - chargedBytes)
-		s.cursors[batch.Shard], s.hasNews = batch.Cursor, s.hasNews || hasEffect || hasHadBatch && !wasCaughtUp
-	})
-}
-
-func (s *pollSession) appendAssignment(ctx context.Context, assignment *rootdiffv1.Assignment) error {
-	return s.updateResponse(ctx, func() {
-		s.assignment, s.hasNews, s.shardCount = assignment, true, len(assignment.Shards)
-		clear(s.isCaughtUp)
-		if !hasStoredCursors(s.request) {
-			maps.DeleteFunc(s.cursors, func(shard uint32, _ client.Cursor) bool { return !slices.Contains(assignment.Shards, shard) })
-		}
-	})
 }
 
 func (s *pollSession) setHeartbeat(staleShards []uint32) {
@@ -274,20 +328,43 @@ func (s *pollSession) RequestPage(isLive bool, byteCount int, wake chan struct{}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pageWake = wake
-	return s.response != nil && s.addPageBytes(s.Account.RequestPage(isLive, byteCount, wake), byteCount)
+	if s.response == nil || s.isFirstRound && !s.admitFirstRoundPage(byteCount) {
+		return false
+	}
+	return s.addPageBytes(s.Account.RequestPage(isLive, byteCount, wake), byteCount)
+}
+
+// admitFirstRoundPage refuses no page while the response waits for one and none is requested.
+func (s *pollSession) admitFirstRoundPage(byteCount int) bool {
+	if len(s.batches) < streamChunkBytes && (s.pageBytes == 0 || byteCount <= wire.FirstPageBytes) {
+		return true
+	}
+	return len(s.batches)+s.pageBytes+byteCount <= maxFirstRoundBytes && s.admitExcess(byteCount-wire.FirstPageBytes)
+}
+
+func (s *pollSession) admitExcess(byteCount int) bool {
+	isAdmitted := byteCount <= 0 || s.excessBytes < maxExcessBytes
+	s.excessBytes += max(byteCount, 0)
+	return isAdmitted
 }
 
 func (s *pollSession) GrowPage(byteCount int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return (s.response != nil || s.pageBytes+byteCount <= s.maxPageBytes) && s.addPageBytes(s.Account.GrowPage(byteCount), byteCount)
+	if s.response == nil && s.pageBytes+byteCount > s.maxPageBytes || s.isFirstRound && !s.admitExcess(byteCount) {
+		return false
+	}
+	return s.addPageBytes(s.Account.GrowPage(byteCount), byteCount)
 }
 
 func (s *pollSession) Release(byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.Account.Release(byteCount)
-	s.pageBytes -= byteCount
+	if s.pageBytes -= byteCount; s.isFirstRound {
+		wait.Notify(s.isChanged)
+		wait.Notify(s.pageWake)
+	}
 }
 
 func (s *pollSession) addPageBytes(isReserved bool, byteCount int) bool {
@@ -297,9 +374,13 @@ func (s *pollSession) addPageBytes(isReserved bool, byteCount int) bool {
 	return isReserved
 }
 
-// getParkedBytes bounds what the session holds until its next poll.
-func (s *pollSession) getParkedBytes() int64 {
+// getParkedBytes bounds what the session holds until its next poll. An eviction frees cacheBytes.
+func (s *pollSession) getParkedBytes() (cacheBytes, membershipBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return int64(admission.StreamOverheadBytes + max(s.shardCount, 0)*streamBytesPerShard + s.request.SizeVT() + s.maxPageBytes)
+	stateBytes := int64(admission.StreamOverheadBytes + len(s.shards)*streamBytesPerShard + s.request.SizeVT())
+	if s.request.Group == "" {
+		return stateBytes + int64(s.maxPageBytes), 0
+	}
+	return int64(s.maxPageBytes), stateBytes
 }

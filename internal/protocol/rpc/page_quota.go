@@ -1,6 +1,9 @@
 package rpc
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 // PageQuota bounds the pages that a Follow of a node's embedded client holds. No method blocks.
 type PageQuota interface {
@@ -19,6 +22,25 @@ type PageQuota interface {
 type BacklogObserver interface {
 	// SetBacklogCheck gets nil when the Follow stops or changes its shards. No lock that the quota takes may be held during hasBacklog.
 	SetBacklogCheck(hasBacklog func() bool)
+}
+
+// MembershipObserver is a PageQuota whose handler may hold a batch of a group's member for long before it passes that on.
+type MembershipObserver interface {
+	// SetMembership precedes the first assignment.
+	SetMembership(Membership)
+}
+
+// Membership is that of a Follow in a group. Only WaitForRenewal blocks, and no method calls the quota.
+type Membership interface {
+	// RequestRenewal sends a heartbeat now, unless one has started at or after since.
+	RequestRenewal(since time.Time)
+	// WaitForRenewal returns nil once such a heartbeat has renewed the follower's leases. Only the handler may call it, and must
+	// stop with its error, after which the member restarts its follower.
+	WaitForRenewal(ctx context.Context, since time.Time) error
+	// ScheduleRestart returns the error with which the handler must stop in order to restart the follower.
+	ScheduleRestart() error
+	// IsAssignmentFinal reports whether the member has exactly the sorted shards, and waits for no other.
+	IsAssignmentFinal(shards []uint32) bool
 }
 
 type pageQuotaKey struct{}
