@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,8 +47,12 @@ func (f *follower) setShards(shardIDs []uint32, cursors map[uint32]Cursor) error
 	}
 	f.shardIDs, f.shards = shardIDs, shards
 	f.isPauseDue, f.isReloadDue, f.isReloadScheduled = false, false, false
-	for index, shard := range shards {
-		if cursor := cursors[shardIDs[index]]; shard.isFailed || shard.cursor != cursor {
+	if _, isPoll := f.quota.(rpc.BacklogObserver); isPoll { // Its consumer may take only the first few batches.
+		shards = slices.Clone(shards)
+		rand.Shuffle(len(shards), func(i, j int) { shards[i], shards[j] = shards[j], shards[i] })
+	}
+	for _, shard := range shards {
+		if cursor := cursors[shard.reader.shard]; shard.isFailed || shard.cursor != cursor {
 			if err := f.resetShard(shard, cursor); err != nil {
 				return err
 			}

@@ -315,7 +315,7 @@ func (f *follower) takeAssignment() []uint32 {
 	earlierLeases := m.listLeases(f.shardIDs)
 	shards := m.takeAssignment()
 	leases := m.listLeases(f.shardIDs)
-	_, isPoll := f.quota.(rpc.BacklogObserver) // A poll session expects a batch of every shard after an assignment.
+	_, isPoll := f.quota.(rpc.BacklogObserver) // A poll session frees its pages by a restart.
 	f.removeShards(func(index int) bool {
 		return isPoll || !containsShard(shards, f.shardIDs[index]) || leases[index] != earlierLeases[index]
 	})
