@@ -27,7 +27,7 @@ func TestSnapshotAfterAHandlerErrorClearsTheConfirmedCursor(t *testing.T) {
 	store, err := client.New(client.Config{Endpoints: cluster.Endpoints(), DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(omitLeases)}})
 	require.NoError(t, err)
 	defer store.Close()
-	options := client.FollowOptions{Group: "dock", StoreCursors: true, DeferConfirmation: true, OnError: func(error) {}}
+	options := client.FollowOptions{Group: "dock", GroupMember: "a", StoreCursors: true, DeferConfirmation: true, OnError: func(error) {}}
 	batchCount := 0
 	require.NoError(t, store.Follow(t.Context(), options, func(ctx context.Context, batch *client.Batch) error {
 		batchCount++

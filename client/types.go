@@ -277,6 +277,7 @@ type FollowOptions struct {
 	// DeferConfirmation says that the handler only passes batches on, so its return does not mean that
 	// they are applied. The consumer's lag is then unknown, except in a group that calls ConfirmCursors.
 	// With StoreCursors, Batch.Cursor then also names the member's lease, and only ConfirmCursors accepts it.
+	// A batch whose handler fails or calls StopFollow counts as passed on too.
 	DeferConfirmation bool
 	// OnHeartbeat is as in WatchOptions, except that it may run concurrently with the handler, and also
 	// lists the shards that are at least 1.5 s behind, if they had caught up or their last read failed. After

@@ -19,7 +19,7 @@ func TestResnapshotClearsTheStoredCursorBeforeItsFirstBatch(t *testing.T) {
 	c := startCluster(t, localcluster.Config{ShardCount: 1, Retention: time.Second})
 	store := c.newClient()
 	readFirstBatch := func(options client.FollowOptions) (first client.Batch) {
-		options.Group, options.StoreCursors = "dock", true
+		options.Group, options.GroupMember, options.StoreCursors = "dock", "a", true
 		require.NoError(t, store.Follow(c.newContext(), options, func(_ context.Context, batch *client.Batch) error {
 			first = *batch
 			return client.StopFollow(nil)
