@@ -16,6 +16,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 const (
@@ -83,7 +84,10 @@ func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.Foll
 		}
 	}
 	request = proto.CloneOf(request)
-	sessionContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	sessionContext, cancel, err := auth.DetachContext(ctx)
+	if err != nil {
+		return nil, err
+	}
 	account := g.budget.OpenAccount(sessionContext, nil)
 	follow, err := g.admitFollow(ctx, request, account)
 	var shards []uint32

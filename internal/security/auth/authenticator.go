@@ -64,7 +64,25 @@ func (a *Authenticator) authenticate(ctx context.Context, authorization string, 
 		return nil, nil, err
 	}
 	principal.IsToken = true
-	ctx, cancel := context.WithCancelCause(WithPrincipal(ctx, principal))
+	return a.watchToken(context.WithValue(WithPrincipal(ctx, principal), authenticatorKey{}, a))
+}
+
+// authenticatorKey has the *Authenticator in the context of a request with a token.
+type authenticatorKey struct{}
+
+// DetachContext returns a context for work that outlasts the request of ctx. It still ends when the request's token is no longer accepted.
+func DetachContext(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	if a, hasToken := ctx.Value(authenticatorKey{}).(*Authenticator); hasToken {
+		return a.watchToken(context.WithoutCancel(ctx))
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	return ctx, cancel, nil
+}
+
+// watchToken returns a child of ctx that is cancelled when the token of its principal is no longer accepted.
+func (a *Authenticator) watchToken(ctx context.Context) (context.Context, context.CancelFunc, error) {
+	principal := GetPrincipal(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	if err := principal.Revocation.addRequest(ctx, cancel); err != nil {
 		cancel(nil)
 		return nil, nil, err
