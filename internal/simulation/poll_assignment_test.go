@@ -48,3 +48,24 @@ func TestPollCatchesUpAfterARestoreHasVacatedShards(t *testing.T) {
 		}
 	})
 }
+
+// One of the nodes is the metadata leader.
+func TestMemberGetsNoEmptyAssignmentWhenItsNodeStops(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		cluster := startPollCluster(t, Config{})
+		p := cluster.newPoller(&rootdiffv1.FollowRequest{Group: "search", Member: "a"})
+		p.pollUntilIdle(0, 100*time.Millisecond)
+		for index := range cluster.stores {
+			time.Sleep(15 * time.Second) // The group's member count is replicated.
+			cluster.Kill(index)
+			p.pollUntil((index+1)%len(cluster.stores), 500*time.Millisecond, func(response *rootdiffv1.PollResponse) bool {
+				if response.Assignment != nil {
+					require.Len(t, response.Assignment.Shards, 4)
+				}
+				return response.CaughtUp
+			})
+			require.NoError(t, cluster.Restart(index))
+			cluster.WaitUntilHealthy()
+		}
+	})
+}

@@ -102,7 +102,7 @@ func TestSlowMemberWithItsOwnCursorsGetsItsShare(t *testing.T) {
 			}
 			return shardCount
 		}
-		require.Empty(t, second.pollNode(1, 0).Assignment.Shards)
+		require.Empty(t, second.pollNode(1, 0).Assignment.GetShards())
 		require.Equal(t, 2, countFirstShards())
 		require.Len(t, second.pollNode(1, 0).Assignment.Shards, 2)
 

@@ -29,6 +29,8 @@ type pollMember struct {
 	isVerifying bool
 	// hasDelivered is true once a response has had a batch.
 	hasDelivered bool
+	// hasReportedAssignment is true once a response has had an assignment.
+	hasReportedAssignment bool
 	// needsCursors is true once a member with its own cursors has gained a shard.
 	needsCursors bool
 	// isEvicted is true from dropPages until the next poll.
@@ -101,6 +103,16 @@ func (s *pollSession) appendAssignment(ctx context.Context, assignment *rootdiff
 	}
 	wait.Notify(s.isChanged)
 	return nil
+}
+
+// reportAssignment withholds an empty first assignment while the member waits for shards. A consumer that has changed nodes would
+// drop its copy of those. It requires the mutex.
+func (s *pollSession) reportAssignment() *rootdiffv1.Assignment {
+	if s.assignment == nil || !s.hasReportedAssignment && len(s.shards) == 0 && !s.membership.IsAssignmentFinal(nil) {
+		return nil
+	}
+	s.hasReportedAssignment = true
+	return s.assignment
 }
 
 // requestCursors ends the running poll. The membership lasts until the next one, which starts a new session from its cursors.

@@ -178,7 +178,7 @@ func (s *pollSession) collectResponse(ctx context.Context, arrivedAt, deadline t
 		return nil, nil, s.err
 	}
 	// Each response has the assignment, since a poll's cursors do not show that one without batches was lost.
-	response.CaughtUp, response.Assignment = s.wasCaughtUp, s.assignment
+	response.CaughtUp, response.Assignment = s.wasCaughtUp, s.reportAssignment()
 	if time.Since(s.heartbeatAt) <= maxHeartbeatAge {
 		response.Heartbeat, s.heartbeatAt = s.heartbeat, time.Time{}
 		response.Heartbeat.Warning, s.warning = s.warning, ""
