@@ -81,7 +81,7 @@ func (c *Client) ConfirmCursors(ctx context.Context, confirmation Confirmation) 
 }
 
 // RecordRestore tells the cluster that it holds the backup of one that had, itself or through earlier restores, these shard counts.
-// Groups with StoreCursors then clear the shards that it has vacated. It needs the write right for all keys.
+// Groups with StoreCursors then clear the shards that it has vacated. It needs the admin right.
 func (c *Client) RecordRestore(ctx context.Context, shardCounts []uint32) error {
 	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()

@@ -177,8 +177,10 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(m.cluster.lifetime), timeout)
 	defer cancel()
-	// Close keeps the connections open for this long.
-	defer context.AfterFunc(m.cluster.lifetime, func() { time.AfterFunc(wire.GroupHeartbeatTimeout, cancel) })()
+	if m.isProxy {
+		// A stopping node waits this long for its members.
+		defer context.AfterFunc(m.cluster.lifetime, func() { time.AfterFunc(wire.GroupHeartbeatTimeout, cancel) })()
+	}
 	err := retryCall(ctx, context.Background(), func(address *string) *Error {
 		_, err := m.sendHeartbeat(ctx, address, heartbeat)
 		return err

@@ -40,7 +40,7 @@ type GroupsClient interface {
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.
 	RenewMembership(ctx context.Context, in *GroupHeartbeat, opts ...grpc.CallOption) (*GroupAssignment, error)
 	// RecordRestore adds to Topology.former_shard_counts, so that groups clear the shards that a restore has vacated.
-	// It needs the write right for all keys.
+	// It needs the admin right.
 	RecordRestore(ctx context.Context, in *RecordRestoreRequest, opts ...grpc.CallOption) (*RecordRestoreResponse, error)
 }
 
@@ -98,7 +98,7 @@ type GroupsServer interface {
 	// present shards while it fails. Store.Follow with a group does that for as long as its stream is open.
 	RenewMembership(context.Context, *GroupHeartbeat) (*GroupAssignment, error)
 	// RecordRestore adds to Topology.former_shard_counts, so that groups clear the shards that a restore has vacated.
-	// It needs the write right for all keys.
+	// It needs the admin right.
 	RecordRestore(context.Context, *RecordRestoreRequest) (*RecordRestoreResponse, error)
 	mustEmbedUnimplementedGroupsServer()
 }

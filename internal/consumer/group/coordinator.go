@@ -62,9 +62,23 @@ type Result struct {
 
 // ApplyHeartbeats answers heartbeats that ValidateHeartbeat returned. It plans each group once, so a burst of joins costs one rebalance.
 func (c *Coordinator) ApplyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, topology *rootdiffv1.Topology, now time.Time) []Result {
+	return c.applyHeartbeats(heartbeats, listGroupIDs(heartbeats), topology, now)
+}
+
+// listGroupIDs takes milliseconds for a large filter, so its caller must hold no lock.
+func listGroupIDs(heartbeats []*rootdiffv1.GroupHeartbeat) []ID {
+	ids := make([]ID, len(heartbeats))
+	for index, heartbeat := range heartbeats {
+		ids[index] = ID{heartbeat.Group, wire.DescribeInstance(wire.GroupInstancePrefix, heartbeat.Prefixes)}
+	}
+	return ids
+}
+
+// applyHeartbeats takes the result of listGroupIDs.
+func (c *Coordinator) applyHeartbeats(heartbeats []*rootdiffv1.GroupHeartbeat, ids []ID, topology *rootdiffv1.Topology, now time.Time) []Result {
 	results, groups := make([]Result, len(heartbeats)), make([]*group, len(heartbeats))
 	for index, heartbeat := range heartbeats {
-		g, err := c.openGroup(heartbeat, topology.ShardCount, now)
+		g, err := c.openGroup(ids[index], heartbeat, topology.ShardCount, now)
 		switch {
 		case err != nil:
 		case heartbeat.IsConfirmation:
@@ -197,8 +211,7 @@ func (c *Coordinator) recordHeartbeat(g *group, heartbeat *rootdiffv1.GroupHeart
 	return nil
 }
 
-func (c *Coordinator) openGroup(heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
-	id := ID{heartbeat.Group, wire.DescribeInstance(wire.GroupInstancePrefix, heartbeat.Prefixes)}
+func (c *Coordinator) openGroup(id ID, heartbeat *rootdiffv1.GroupHeartbeat, shardCount uint32, now time.Time) (*group, error) {
 	if g := c.groups[id]; g != nil {
 		return g, nil
 	}

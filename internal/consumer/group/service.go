@@ -77,9 +77,10 @@ func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHea
 	state := s.leader.GetState()
 	topology := &rootdiffv1.Topology{ShardCount: state.Config.ShardCount, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: metadata.ListRecoveryGenerations(state)}
 	var results []Result
+	ids := listGroupIDs(request.Heartbeats)
 	s.runLocked(func(now time.Time) {
 		s.coordinator.standbyIndex = s.leader.GetStandbyIndex()
-		results = s.coordinator.ApplyHeartbeats(request.Heartbeats, topology, now)
+		results = s.coordinator.applyHeartbeats(request.Heartbeats, ids, topology, now)
 	})
 	if slices.ContainsFunc(results, func(result Result) bool { return result.NeedsQuorum }) {
 		if err := s.commitAnswers(ctx); err != nil {
