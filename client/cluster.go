@@ -32,8 +32,8 @@ type cluster struct {
 	client     *Client
 	id         ClusterID
 	shardCount uint32
-	// versionBase is the Batch.Version of generation 0.
-	versionBase uint64
+	// versionBase is the Batch.Version of generation 0. It only rises.
+	versionBase atomic.Uint64
 	routing     atomic.Pointer[routingTable]
 	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
 	lifetime context.Context
@@ -64,14 +64,22 @@ type cluster struct {
 }
 
 func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
-	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount, versionBase: topology.VersionBase,
+	c := &cluster{client: client, id: ClusterID(topology.ClusterId), shardCount: topology.ShardCount,
 		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
 	c.routing.Store(newRoutingTable(topology, client.config.Zone))
+	c.versionBase.Store(topology.VersionBase)
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
 	c.hub.cluster, c.pushes.cluster = c, c
 	c.monitor = time.AfterFunc(time.Hour, c.runMonitor)
 	c.monitor.Stop()
 	return c
+}
+
+// raiseVersionBase adopts the base after a restore, which the client may have contacted the cluster before.
+func (c *cluster) raiseVersionBase(versionBase uint64) {
+	for current := c.versionBase.Load(); versionBase > current && !c.versionBase.CompareAndSwap(current, versionBase); {
+		current = c.versionBase.Load()
+	}
 }
 
 // close ends every request and subscription with cause.

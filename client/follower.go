@@ -459,7 +459,7 @@ func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, d
 		w.batch = new(Batch)
 	}
 	*w.batch = Batch{Shard: shard.reader.shard, PreviousCursor: shard.cursor, Cursor: shard.reader.getCursor(), Depth: depth,
-		Position: target.Position, Root: target.Hash, Version: f.cluster.versionBase + target.Generation}
+		Position: target.Position, Root: target.Hash, Version: f.cluster.versionBase.Load() + target.Generation}
 	return w.batch
 }
 

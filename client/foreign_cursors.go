@@ -106,7 +106,7 @@ func (c *cluster) buildEmptyBatch(shard uint32, previousCursor Cursor, selection
 	info := c.newCursorInfo(shard, selection)
 	info.Root = tree.EmptyRoot()
 	return &Batch{Shard: shard, PreviousCursor: previousCursor, Cursor: info.encode(), Root: info.Root, Done: true,
-		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.versionBase}
+		SnapshotBegin: isSnapshot, SnapshotEnd: isSnapshot, ReconciliationBegin: !isSnapshot, Version: c.versionBase.Load()}
 }
 
 // isRemovedShardCursor reports whether clearShard issued cursor for a shard that this cluster does not have.

@@ -289,7 +289,7 @@ func (r *reconciler) deliverBatch(ctx context.Context, isDone bool) error {
 
 func (r *reconciler) callHandler(ctx context.Context, changes []Change, isDone bool) error {
 	batch := &Batch{Shard: r.shard, Changes: changes, PreviousCursor: r.cursor, Cursor: r.page.Root.Cursor, ReconciliationBegin: !r.hasDelivered,
-		Done: isDone, Position: r.to.Position, Root: r.to.Hash, Version: r.cluster.versionBase + r.to.Generation}
+		Done: isDone, Position: r.to.Position, Root: r.to.Hash, Version: r.cluster.versionBase.Load() + r.to.Generation}
 	if !isDone {
 		info := r.newCursorInfo()
 		info.LastKey, info.TargetPosition, info.TargetRoot = changes[len(changes)-1].Key, r.to.Position, r.to.Hash

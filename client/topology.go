@@ -219,6 +219,7 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) *Error {
 		err = apierror.New(apierror.Unavailable, "expected the topology of cluster %s, actual %s", current.id, id)
 	case len(topology.Shards) > 0 && topology.Version >= current.routing.Load().version:
 		current.routing.Store(newRoutingTable(topology, c.config.Zone))
+		current.raiseVersionBase(topology.VersionBase)
 	case topology.Version == current.routing.Load().version:
 		current.setRelayIDsLocked(topology.RelayNodeIds)
 	}
