@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -46,9 +47,16 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 		options.OnError = func(err error) { slog.WarnContext(ctx, "rootdiff follow is retrying", "error", err) }
 	}
 	options.AllowResnapshot = options.AllowResnapshot || options.ReadCopy != nil
+	hadTopology := c.cluster.Load() != nil
 	cluster, err := c.getCluster(ctx)
 	if err != nil {
 		return err
+	}
+	// A restore may have raised the versions since the last topology. If no node answers, the first one that returns causes a refresh.
+	if versionBase, isSet := rpc.GetVersionBase(ctx); isSet {
+		cluster.raiseVersionBase(versionBase)
+	} else if options.FencedSink && hadTopology {
+		_, _ = c.GetTopology(ctx)
 	}
 	if options.LoadCursors != nil {
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}

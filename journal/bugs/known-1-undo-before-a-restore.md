@@ -5,4 +5,4 @@
 - **Cause:** A time before a shard's first write resolved to its empty root, which is right for a new cluster and wrong for a restored one. Nothing recorded a restore.
 - **Fix:** A restore begins one reserved operation on every shard before its writes and another after them. `ResolveTime` refuses every stamp up to the second, and every time while only the first exists. See [the design](../restore-boundary.md).
 - **Cost:** Two log entries per shard and restore. A restore that is interrupted and abandoned leaves no readable past for one retention period. On data of format 4, a time before a shard's first write is refused, restored or not; times during such a restore are still answered.
-- **Tests:** `TestRestoredClusterHasNoPastBeforeItsRestore`, `TestClusterHasNoPastWhileItsRestoreIsIncomplete`, `TestTokenWithAPrefixCannotRecordARestore`, `TestTimeBeforeTheFirstWriteOfFormatVersion4IsRefused`.
+- **Tests:** `TestRestoredClusterHasNoPastBeforeItsRestore`, `TestClusterHasNoPastWhileItsRestoreIsIncomplete`, `TestWriterCannotRecordARestore`, `TestTimeBeforeTheFirstWriteOfFormatVersion4IsRefused`.

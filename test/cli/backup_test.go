@@ -101,7 +101,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		{manifestName, "", "manifest.json does not exist"},
 		{manifestName, manifest[:len(manifest)/2], "damaged"},
 		{manifestName, strings.Replace(manifest, `"cluster_id": "`, `"cluster_id": "0`, 1), "expected checksum"},
-		{manifestName, strings.Replace(manifest, `"version": 2`, `"version": 3`, 1), "expected format version 1 to 2, actual 3"},
+		{manifestName, strings.Replace(manifest, `"version": 3`, `"version": 4`, 1), "expected format version 1 to 3, actual 4"},
 		{shardName, "", "no such file"},
 		{shardName, shard[:len(shard)-1], shardName},
 		{shardName, string(flipped), shardName},

@@ -44,9 +44,9 @@ func TestClusterHasNoPastWhileItsRestoreIsIncomplete(t *testing.T) {
 	target.runCommand("get", lastBulkKey, "--at", target.awaitShardSecond().Format(time.RFC3339))
 }
 
-func TestTokenWithAPrefixCannotRecordARestore(t *testing.T) {
+func TestWriterCannotRecordARestore(t *testing.T) {
 	s := newBulkShell(t)
-	token := strings.TrimSpace(s.runCommand("token", "create", "loader", "--rights=read,write", "--prefix=bulk/"))
+	token := strings.TrimSpace(s.runCommand("token", "create", "loader", "--rights=read,write"))
 	store, err := client.New(client.Config{Endpoints: s.cluster.Endpoints(), Token: token, Timeout: commandTimeout})
 	require.NoError(t, err)
 	defer store.Close()

@@ -660,9 +660,11 @@ func (x *ShardLease) GetBatchNumber() uint64 {
 type RecordRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shard counts of the cluster that was backed up, and of its predecessors.
-	ShardCounts   []uint32 `protobuf:"varint,1,rep,packed,name=shard_counts,json=shardCounts,proto3" json:"shard_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ShardCounts []uint32 `protobuf:"varint,1,rep,packed,name=shard_counts,json=shardCounts,proto3" json:"shard_counts,omitempty"`
+	// Unless 0, Topology.version_base rises to this and to the present time, so that versions exceed those of that cluster.
+	MinVersionBase uint64 `protobuf:"varint,10,opt,name=min_version_base,json=minVersionBase,proto3" json:"min_version_base,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordRestoreRequest) Reset() {
@@ -700,6 +702,13 @@ func (x *RecordRestoreRequest) GetShardCounts() []uint32 {
 		return x.ShardCounts
 	}
 	return nil
+}
+
+func (x *RecordRestoreRequest) GetMinVersionBase() uint64 {
+	if x != nil {
+		return x.MinVersionBase
+	}
+	return 0
 }
 
 type RecordRestoreResponse struct {
@@ -859,9 +868,11 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x06cursor\x18\x04 \x01(\tH\x00R\x06cursor\x88\x01\x01\x12'\n" +
 	"\x0fstarts_snapshot\x18\x05 \x01(\bR\x0estartsSnapshot\x12!\n" +
 	"\fbatch_number\x18\x06 \x01(\x04R\vbatchNumberB\t\n" +
-	"\a_cursorJ\x04\b\x03\x10\x04\"9\n" +
+	"\a_cursorJ\x04\b\x03\x10\x04\"c\n" +
 	"\x14RecordRestoreRequest\x12!\n" +
-	"\fshard_counts\x18\x01 \x03(\rR\vshardCounts\"\x17\n" +
+	"\fshard_counts\x18\x01 \x03(\rR\vshardCounts\x12(\n" +
+	"\x10min_version_base\x18\n" +
+	" \x01(\x04R\x0eminVersionBase\"\x17\n" +
 	"\x15RecordRestoreResponse\"@\n" +
 	"\x0eBlockingMember\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\x12\x16\n" +

@@ -140,6 +140,7 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 		}
 	}
 	meter, keyCharges := bulkMeter{scheduler: g.scheduler}, keyCursorCharges{}
+	ctx = rpc.WithVersionBase(ctx, g.getTopology().GetVersionBase())
 	return g.client.Follow(rpc.WithPageQuota(auth.ForwardQuotaName(ctx), output), options, func(ctx context.Context, batch *client.Batch) error {
 		err := keyCharges.updateCharge(f.account, batch, f.cursorCount)
 		if err == nil && (!batch.CaughtUp || batch.SnapshotEnd) {

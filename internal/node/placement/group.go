@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"slices"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
@@ -14,6 +15,9 @@ import (
 
 // maxFormerShardCounts bounds ClusterState.FormerShardCounts.
 const maxFormerShardCounts = 64
+
+// maxVersionBase leaves room for the generations below 2^53.
+const maxVersionBase = 1<<53 - 1<<48
 
 // groupService implements the Groups service, and group.Node.
 type groupService struct {
@@ -60,6 +64,11 @@ func (l *leader) recordRestore(ctx context.Context, request *rootdiffv1.RecordRe
 		err := wire.CheckSize("number of former shard counts", len(shardCounts), maxFormerShardCounts)
 		if err == nil && len(shardCounts) > len(d.FormerShardCounts) {
 			d.FormerShardCounts, d.isChanged = shardCounts, true
+		}
+		// The source may have been recovered after its backup, which has raised its versions to the time of that recovery.
+		versionBase := min(max(request.MinVersionBase, uint64(max(time.Now().UnixMicro(), 0))), maxVersionBase)
+		if err == nil && request.MinVersionBase > 0 && versionBase > d.VersionBase {
+			d.VersionBase, d.isChanged = versionBase, true
 		}
 		return err
 	})

@@ -116,7 +116,7 @@ func (c *operationCall) parseRun(isStep bool) error {
 	}
 	c.RunID, c.Sequence, c.FenceIndex = message.RunId, message.Sequence, message.FenceIndex
 	if c.ID.IsReserved() {
-		return c.principal.CheckFilter(auth.Write, nil)
+		return c.principal.CheckRight(auth.Admin)
 	}
 	return c.principal.CheckRight(auth.Write)
 }

@@ -65,7 +65,7 @@ func Create(ctx context.Context, store *client.Client, url string, options Creat
 	}
 	c.clusterID = client.ClusterID(topology.ClusterId)
 	c.manifest = &Manifest{
-		Version: formatVersion, ClusterID: c.clusterID.String(), FormerShardCounts: topology.FormerShardCounts,
+		Version: formatVersion, ClusterID: c.clusterID.String(), FormerShardCounts: topology.FormerShardCounts, VersionBase: topology.VersionBase,
 		CreatedAt: time.Now().UTC().Truncate(time.Second), ShardCount: topology.ShardCount, At: c.At.UTC(), ExpiryRuleCount: topology.ExpiryRuleCount,
 	}
 	if err := c.openParent(ctx); err != nil {

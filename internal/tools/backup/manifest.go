@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// formatVersion 2 added every field that is omitted when empty.
-	formatVersion    = 2
+	// formatVersion 2 added the fields that are omitted when empty, except VersionBase, which 3 added.
+	formatVersion    = 3
 	manifestFileName = "manifest.json"
 	// maxManifestBytes exceeds the size at wire.MaxShardCount.
 	maxManifestBytes = 64 << 20
@@ -46,6 +46,8 @@ type Manifest struct {
 	ShardCount uint32    `json:"shard_count"`
 	// FormerShardCounts are those of the clusters from whose backups the cluster descends.
 	FormerShardCounts []uint32 `json:"former_shard_counts,omitempty"`
+	// VersionBase plus a shard's Generation is the Batch.Version of its root.
+	VersionBase uint64 `json:"version_base,omitempty"`
 	// ExpiryRuleCount is the number of the cluster's rules, which the backup lacks.
 	ExpiryRuleCount uint32 `json:"expiry_rule_count,omitempty"`
 	// At is set if the backup has the state at an earlier second.

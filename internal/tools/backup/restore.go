@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -57,6 +58,9 @@ func Restore(ctx context.Context, store *client.Client, url string, options Read
 			return nil, fmt.Errorf("record the shard counts of the backup: %w", err)
 		}
 	}
+	if err := manifest.raiseVersions(ctx, store, topology.VersionBase); err != nil {
+		return nil, fmt.Errorf("raise the versions above those of the backup's cluster: %w", err)
+	}
 	if _, err := store.BeginOperation(ctx, client.OperationOptions{ID: wire.RestoreStartID}); err != nil {
 		return nil, fmt.Errorf("record the start of the restore: %w", err)
 	}
@@ -77,6 +81,23 @@ func Restore(ctx context.Context, store *client.Client, url string, options Read
 		}
 	}
 	return result, nil
+}
+
+// raiseVersions makes the versions of store, whose base is versionBase, exceed all that the backup's cluster can have reached.
+func (m *Manifest) raiseVersions(ctx context.Context, store *client.Client, versionBase uint64) error {
+	// A version rises by less than 1 per microsecond, except that a recovery skips at least this many generations.
+	const recoveryMargin = 1 << 24
+	var highestVersion uint64
+	for _, shard := range m.Shards {
+		highestVersion = max(highestVersion, m.VersionBase+shard.Generation)
+	}
+	// Records are from an earlier restore, which has raised the versions. Consumers that have started since would not learn of another rise.
+	for _, err := range store.Scan(ctx, client.ScanOptions{Limit: 1, KeysOnly: true}) {
+		if err != nil || versionBase > highestVersion {
+			return err
+		}
+	}
+	return store.RaiseVersions(ctx, highestVersion+uint64(max(time.Since(m.CreatedAt).Microseconds(), 0))+recoveryMargin)
 }
 
 // checkClusterIsSubset merges a scan of the cluster with the shards' records, which are in key order too. It ignores the keys of
