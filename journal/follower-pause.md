@@ -16,4 +16,4 @@ cursors are loaded. A kept shard restarts only if it has failed, has a new lease
 
 A lost shard's doorbells are muted like those of a pushed one, which needed no change in the hub. The feed drops them within 5 s, and may include them again for that long when another shard resumes.
 
-The poll sessions of the gateway expect a batch of every shard after an assignment before they say `caught_up`. So a poll session still restarts its kept shards. It omits their empty batches, which thus cost its consumer nothing.
+A poll session of the gateway still restarts its kept shards, which frees their pages.

@@ -55,9 +55,10 @@ func (m *benchmarkMember) run(ctx context.Context, b *testing.B, endpoints []str
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		m.assignmentCount++
+		wasCaughtUp := m.isCaughtUp
 		m.isCaughtUp = map[uint32]bool{}
 		for _, shard := range shards {
-			m.isCaughtUp[shard] = false
+			m.isCaughtUp[shard] = wasCaughtUp[shard]
 		}
 	}}, func(_ context.Context, batch *client.Batch) error {
 		m.mutex.Lock()
