@@ -10,3 +10,7 @@
 - **Cost:** two small queries per sink every 2 s. After a loss, the sink leaves its group and joins it again.
 - **Remains:** other programs with their own cursors, such as the billing example, still notice only at the shard's next batch or their own restart.
 - **Tests:** `TestRunningSinkRepeatsCommitsThatTheDatabaseHasLost`, `TestRunningSinkReconcilesOnceItsCursorsAreDeleted`.
+- **Review:** a second reader found three faults. On real processes, a crash that lost the claim of `--force` brought the former cursors back, and left 2,997 edited rows without a message.
+  Claims are now numbered, and a sink that finds a lower number than its own claims again (`TestForcedSinkRepeatsAClaimThatTheDatabaseHasLost`). A synchronous commit of the claim would miss a failover.
+  A missing cursor table was ignored without a message (`TestRunningSinkReportsThatItsCursorTableIsMissing`).
+  By reading, another member's reconciliation counted as a loss, since its cursors have the position zero; the comparison now also uses their target (`TestReconciliationOfAnotherSinkIsNoLostCursor`).

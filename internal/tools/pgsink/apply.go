@@ -22,11 +22,11 @@ var (
 // buildApplySQL returns one statement that swaps a cursor and, only if that succeeds, applies changes. The database has
 // all of its input before it takes a row lock, so unlike COPY it cannot wait for a paused sink.
 // The parameters are: shard, previous cursor, cursor, keys and values to put, keys to delete, all changed keys, keys
-// and values to add, and prefixes. An add fails if its row exists, but costs less than a put.
-// A claim deletes the cursors, so a shard's first cursor also requires that the table is still claimed for the prefixes.
+// and values to add, prefixes, and cluster ID. An add fails if its row exists, but costs less than a put.
+// A claim deletes the cursors, so a shard's first cursor also requires that the table is still claimed for this sink.
 func (s *schema) buildApplySQL() string {
 	return `WITH inserted AS (INSERT INTO ` + s.cursors + ` SELECT $1::integer, $3::text
-			WHERE $2::text = '' AND ` + s.formatHasPrefixes("$10") + ` ON CONFLICT DO NOTHING RETURNING 1),
+			WHERE $2::text = '' AND EXISTS (` + s.formatClaimQuery("$10") + ` AND cluster_id = $11) ON CONFLICT DO NOTHING RETURNING 1),
 		updated AS (UPDATE ` + s.cursors + ` SET cursor = $3 WHERE shard = $1 AND cursor = $2 RETURNING 1),
 		swap AS MATERIALIZED (SELECT EXISTS (TABLE inserted UNION ALL TABLE updated) AS is_swapped),
 		put AS (` + s.buildPutSQL("$4", "$5", "(TABLE swap)") + `),
@@ -62,7 +62,7 @@ func (s *sink) applyChanges(ctx context.Context, database querier, shard uint32,
 	}
 	var isSwapped bool
 	err := database.QueryRow(ctx, s.schema.applySQL, shard, string(previous), string(next),
-		putKeys, putValues, deletedKeys, changedKeys, addedKeys, addedValues, s.config.Prefixes).Scan(&isSwapped)
+		putKeys, putValues, deletedKeys, changedKeys, addedKeys, addedValues, s.config.Prefixes, s.schema.clusterID).Scan(&isSwapped)
 	if err == nil && !isSwapped {
 		return errCursorMoved
 	}
@@ -87,11 +87,12 @@ func (s *sink) findProblem(change *client.Change) string {
 	return s.schema.value.findProblem(change.Value)
 }
 
-// isRecordError reports whether err is a data exception, a violation of a constraint or of a view's check option,
-// an exceeded size limit, or a PL/pgSQL error of a trigger, as from RAISE EXCEPTION, ASSERT or SELECT INTO STRICT.
+// isRecordError reports whether err is a value that the database's encoding does not support, a data exception,
+// a violation of a constraint or of a view's check option, an exceeded size limit,
+// or a PL/pgSQL error of a trigger, as from RAISE EXCEPTION, ASSERT or SELECT INTO STRICT.
 func isRecordError(err error) bool {
 	pgError, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && slices.Contains([]string{"22", "23", "44", "54", "P0"}, pgError.Code[:2])
+	return ok && slices.Contains([]string{"0A", "22", "23", "44", "54", "P0"}, pgError.Code[:2])
 }
 
 func (s *sink) applyBatch(ctx context.Context, batch *client.Batch) error {

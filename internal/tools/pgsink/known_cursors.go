@@ -36,7 +36,12 @@ func (k *knownCursors) mergeLoaded(loaded map[uint32]client.Cursor) {
 func isBehind(stored, known client.Cursor) bool {
 	storedInfo, _ := client.ParseCursor(stored)
 	knownInfo, _ := client.ParseCursor(known)
-	return stored == "" || storedInfo.Position.Compare(knownInfo.Position) < 0
+	return stored == "" || isBeforePosition(storedInfo, knownInfo.Position)
+}
+
+// isBeforePosition is false in a reconciliation towards a later position, during which the cursor's own position is zero.
+func isBeforePosition(cursor client.CursorInfo, position client.Position) bool {
+	return cursor.Position.Compare(position) < 0 && cursor.TargetPosition.Compare(position) <= 0
 }
 
 func (k *knownCursors) setCursor(shard uint32, cursor client.Cursor) {
@@ -80,13 +85,16 @@ func (s *sink) followUntilCursorIsLost(ctx context.Context, store *client.Client
 }
 
 // verifyCursors returns errCursorLost if a stored cursor is missing or earlier than the known one. A later one is another sink's work.
-// It ignores an unreachable database, whose next answer decides.
+// It only reports a failed read, since the database's next answer decides.
 func (s *sink) verifyCursors(ctx context.Context) error {
 	known := s.known.copyCursors() // Each was committed before the read.
 	stored, err := s.readCursors(ctx)
-	if errors.Is(err, errOtherPrefixes) {
+	if errors.Is(err, errTakenOver) || errors.Is(err, errClaimLost) {
 		return err
 	} else if err != nil {
+		if ctx.Err() == nil {
+			s.config.OnError(fmt.Errorf("verify cursors: %w", err))
+		}
 		return nil
 	}
 	for shard, cursor := range known {

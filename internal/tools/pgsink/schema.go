@@ -27,6 +27,10 @@ type schema struct {
 	table, cursors, rejections, selection string
 	key, value                            column
 	defaultGroup                          string
+	// clusterID is that of the followed cluster. Another cluster may divide the rows into other shards.
+	clusterID string
+	// claimNumber is that of this sink's claim, or 0 if it has made none. Each claim increments the stored number.
+	claimNumber int64
 	// applySQL and putSQL are the results of buildApplySQL and buildPutSQL.
 	applySQL, putSQL string
 }
@@ -54,7 +58,7 @@ func (s *schema) prepareTables(ctx context.Context, pool *pgxpool.Pool, config C
 		}
 		s.applySQL, s.putSQL = s.buildApplySQL(), s.buildPutSQL("$1", "$2", "true")
 		// Planning checks the unique index on key, and the privileges.
-		if _, err := transaction.Exec(ctx, "EXPLAIN "+s.applySQL, 0, "", "", nil, nil, nil, nil, nil, nil, nil); err != nil {
+		if _, err := transaction.Exec(ctx, "EXPLAIN "+s.applySQL, 0, "", "", nil, nil, nil, nil, nil, nil, nil, ""); err != nil {
 			if pgError, ok := errors.AsType[*pgconn.PgError](err); ok && pgError.Code == "42P10" {
 				return apierror.New(apierror.InvalidArgument, "table %s has no primary key or unique index on the column key alone", s.table)
 			}
@@ -107,7 +111,7 @@ func (s *schema) createTables(ctx context.Context, transaction pgx.Tx) error {
 		{s.table, `key text COLLATE "C" PRIMARY KEY, value text NOT NULL`},
 		{s.cursors, `shard integer PRIMARY KEY, cursor text NOT NULL`},
 		{s.rejections, `key bytea NOT NULL, value bytea NOT NULL, reason text NOT NULL, EXCLUDE USING hash (key WITH =)`},
-		{s.selection, `prefixes bytea[] NOT NULL`},
+		{s.selection, `prefixes bytea[] NOT NULL, cluster_id text NOT NULL, claim_number bigint NOT NULL`},
 	} {
 		var isMissing bool
 		err := transaction.QueryRow(ctx, `SELECT to_regclass($1) IS NULL`, table[0]).Scan(&isMissing)
@@ -175,20 +179,24 @@ func (s *schema) validateTable(ctx context.Context, transaction pgx.Tx) error {
 	return err
 }
 
-// formatHasPrefixes returns the SQL condition that the table is claimed for the prefixes in parameter.
-func (s *schema) formatHasPrefixes(parameter string) string {
-	return `EXISTS (SELECT FROM ` + s.selection + ` WHERE prefixes = coalesce(` + parameter + `::bytea[], '{}'))`
+// formatClaimQuery returns the SQL query of the table's claim, if that is for the prefixes in parameter.
+func (s *schema) formatClaimQuery(parameter string) string {
+	return `SELECT cluster_id, claim_number FROM ` + s.selection + ` WHERE prefixes = coalesce(` + parameter + `::bytea[], '{}')`
 }
 
-func (s *schema) hasPrefixes(ctx context.Context, database querier, prefixes [][]byte) (isEqual bool, err error) {
-	err = database.QueryRow(ctx, `SELECT `+s.formatHasPrefixes("$1"), prefixes).Scan(&isEqual)
-	return isEqual, err
+// readClaim returns an empty clusterID unless the table is claimed for prefixes.
+func (s *schema) readClaim(ctx context.Context, database querier, prefixes [][]byte) (clusterID string, claimNumber int64, err error) {
+	err = database.QueryRow(ctx, s.formatClaimQuery("$1"), prefixes).Scan(&clusterID, &claimNumber)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return "", 0, nil
+	}
+	return clusterID, claimNumber, err
 }
 
 // claimTable deletes the cursors unless they describe the table's rows, which makes every shard reconcile.
 // An empty table may have been truncated or created again.
 func (s *schema) claimTable(ctx context.Context, transaction pgx.Tx, config Config) error {
-	isClaimed, err := s.hasPrefixes(ctx, transaction, config.Prefixes)
+	claimedClusterID, _, err := s.readClaim(ctx, transaction, config.Prefixes)
 	if err != nil {
 		return err
 	}
@@ -196,22 +204,25 @@ func (s *schema) claimTable(ctx context.Context, transaction pgx.Tx, config Conf
 	if err := transaction.QueryRow(ctx, `SELECT EXISTS (SELECT FROM `+s.table+`)`).Scan(&hasRows); err != nil {
 		return err
 	}
-	if hasRows && !config.Force {
-		if isClaimed {
-			return nil
-		}
+	if hasRows && !config.Force && claimedClusterID == s.clusterID {
+		return nil
+	}
+	if hasRows && !config.Force && claimedClusterID == "" {
 		return apierror.New(apierror.ConditionFailed,
 			"table %s has rows that no sink with this --prefix wrote; pass --force to replace or delete those that differ from the store", s.table)
 	}
-	if _, err := transaction.Exec(ctx, `LOCK TABLE `+s.cursors+` IN EXCLUSIVE MODE; DELETE FROM `+s.cursors+`; DELETE FROM `+s.selection); err != nil {
+	if _, err := transaction.Exec(ctx, `LOCK TABLE `+s.cursors+` IN EXCLUSIVE MODE; DELETE FROM `+s.cursors); err != nil {
 		return err
 	}
-	if _, err := transaction.Exec(ctx, `INSERT INTO `+s.selection+` VALUES (coalesce($1::bytea[], '{}'))`, config.Prefixes); err != nil || len(config.Prefixes) == 0 {
+	err = transaction.QueryRow(ctx, `WITH former AS (DELETE FROM `+s.selection+` RETURNING claim_number)
+		INSERT INTO `+s.selection+` SELECT coalesce($1::bytea[], '{}'), $2::text, coalesce(max(claim_number), 0) + 1 FROM former RETURNING claim_number`,
+		config.Prefixes, s.clusterID).Scan(&s.claimNumber)
+	if err != nil || !config.Force && len(config.Prefixes) == 0 {
 		return err
 	}
-	// A reconciliation leaves the keys outside the prefixes alone.
+	// A reconciliation leaves the keys outside the prefixes alone, and no shard has an empty or NULL key.
 	for table, keyBytes := range map[string]string{s.table: s.key.formatAsBytes(), s.rejections: "key"} {
-		_, err := transaction.Exec(ctx, `DELETE FROM `+table+` WHERE NOT EXISTS
+		_, err := transaction.Exec(ctx, `DELETE FROM `+table+` WHERE coalesce(`+keyBytes+`, '') = '' OR cardinality($1::bytea[]) > 0 AND NOT EXISTS
 			(SELECT FROM unnest($1::bytea[]) AS prefix WHERE substr(`+keyBytes+`, 1, length(prefix)) = prefix)`, config.Prefixes)
 		if err != nil {
 			return err

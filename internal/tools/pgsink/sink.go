@@ -1,7 +1,8 @@
 // Package pgsink keeps a PostgreSQL table equal to the store.
 //
 // Invariant: the rows of a shard, in the table and among its rejections, change only in a transaction that
-// swaps the shard's cursor. Any number of processes can therefore run at once, and any of them can be killed or paused.
+// swaps the shard's cursor, and all cursors are of the cluster and the prefixes for which the table is claimed.
+// Any number of processes can therefore run at once, and any of them can be killed or paused.
 // See journal/postgres-sink.md.
 package pgsink
 
@@ -34,7 +35,10 @@ const responseTimeout = time.Minute
 // cost that a disabled scan adds to a plan would start the JIT compiler.
 const sessionSettings = `SET client_encoding = 'UTF8'; SET idle_in_transaction_session_timeout = '2s'; SET enable_seqscan = off; SET jit = off`
 
-var errOtherPrefixes = errors.New("a sink with another --prefix has taken over the table")
+var (
+	errTakenOver = errors.New("a sink with another --prefix or cluster has taken over the table")
+	errClaimLost = errors.New("the database has lost the transaction that has deleted the cursors; repeating it")
+)
 
 // Config selects the records and their table.
 type Config struct {
@@ -87,10 +91,15 @@ func Run(ctx context.Context, store *client.Client, config Config) error {
 	if err != nil {
 		return err
 	}
+	clusterID, err := store.GetClusterID(ctx)
+	if err != nil {
+		return err
+	}
 	schema, err := resolveNames(ctx, pool, config.Table)
 	if err != nil {
 		return err
 	}
+	schema.clusterID = clusterID.String()
 	group := cmp.Or(config.Group, schema.defaultGroup)
 	// A forced claim deletes the rows outside the prefixes, so the cluster must have accepted the sink before it.
 	if config.Force {
@@ -110,10 +119,16 @@ func Run(ctx context.Context, store *client.Client, config Config) error {
 	}
 	for {
 		err := s.followUntilCursorIsLost(ctx, store, options)
-		if !errors.Is(err, errCursorLost) {
+		if !errors.Is(err, errCursorLost) && !errors.Is(err, errClaimLost) {
 			return err
 		}
 		config.OnError(err)
+		if errors.Is(err, errClaimLost) {
+			config.Force = true // The table is claimed for the same records, so this deletes no foreign row.
+			if err := schema.prepareTables(ctx, pool, config); err != nil {
+				return err
+			}
+		}
 	}
 }
 
@@ -163,7 +178,7 @@ func (s *sink) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error
 	s.hashes.discardFile()
 	for failureCount := 1; ; failureCount++ {
 		cursors, err := s.readCursors(ctx)
-		if errors.Is(err, errOtherPrefixes) {
+		if errors.Is(err, errTakenOver) || errors.Is(err, errClaimLost) {
 			return nil, client.StopFollow(err)
 		} else if err == nil {
 			s.known.mergeLoaded(cursors)
@@ -188,10 +203,13 @@ func (s *sink) readCursors(ctx context.Context) (map[uint32]client.Cursor, error
 	if _, err := pgx.ForEachRow(rows, []any{&shard, &cursor}, func() error { cursors[shard] = cursor; return nil }); err != nil {
 		return nil, err
 	}
-	if isEqual, err := s.schema.hasPrefixes(ctx, s.pool, s.config.Prefixes); err != nil {
+	switch clusterID, claimNumber, err := s.schema.readClaim(ctx, s.pool, s.config.Prefixes); {
+	case err != nil:
 		return nil, err
-	} else if !isEqual {
-		return nil, errOtherPrefixes
+	case clusterID != s.schema.clusterID:
+		return nil, errTakenOver
+	case claimNumber < s.schema.claimNumber:
+		return nil, errClaimLost
 	}
 	return cursors, nil
 }
