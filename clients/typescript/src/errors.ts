@@ -3,6 +3,12 @@ export type ErrorCode =
   | "invalid_argument" | "unauthenticated" | "permission_denied" | "not_found" | "write_loop" | "resnapshot" | "condition_failed"
   | "too_large" | "overloaded" | "slow_subscriber" | "internal" | "unavailable" | "outcome_unknown" | "disk_full";
 
+/** A node sends each code with this HTTP status. */
+export const STATUSES_BY_CODE: Record<ErrorCode, number> = {
+  invalid_argument: 400, unauthenticated: 401, permission_denied: 403, not_found: 404, write_loop: 409, resnapshot: 410, condition_failed: 412,
+  too_large: 413, overloaded: 429, slow_subscriber: 429, internal: 500, unavailable: 503, outcome_unknown: 504, disk_full: 507,
+};
+
 const TEMPORARY_CODES: ErrorCode[] = ["unavailable", "overloaded", "outcome_unknown", "slow_subscriber", "internal"];
 
 export const isTemporary = (code: ErrorCode): boolean => TEMPORARY_CODES.includes(code);

@@ -233,10 +233,16 @@ export class Follower {
 
   /** Returns the error of the handler if the cursors must be loaded again. */
   private async applyResponse({ batches, continuation, assignment }: PollResponse): Promise<{ error: unknown } | undefined> {
-    const { storeCursors, loadCursors, onAssign } = this.options;
+    const { storeCursors, loadCursors } = this.options;
     this.continuation = continuation;
     this.hasJoined ||= assignment !== undefined;
     if (storeCursors) this.cursors.clear();
+    // The assignment holds after the batches, which may be of gained shards and of lost ones.
+    const batchShards = batches.map(({ shard }) => shard);
+    const announcedShards = new Set(this.assignedShards);
+    if (assignment && batchShards.some((shard) => !announcedShards.has(shard))) {
+      await this.assignShards([...new Set([...assignment.shards, ...batchShards])].sort((first, second) => first - second));
+    }
     for (const polled of batches) {
       if (polled.snapshot_begin) this.hasCaughtUp = false;
       for (let failureCount = 1; ; failureCount++) {
@@ -250,11 +256,13 @@ export class Follower {
       this.cursors.set(polled.shard, polled.cursor);
       if (!storeCursors) this.membership?.appliedCursors.set(polled.shard, polled.cursor);
     }
-    if (assignment && assignment.shards.join() !== this.assignedShards?.join()) {
-      [this.assignedShards, this.hasCaughtUp] = [assignment.shards, false];
-      if (!storeCursors) for (const shard of this.cursors.keys()) if (!assignment.shards.includes(shard)) this.cursors.delete(shard);
-      await onAssign?.([...assignment.shards]);
-    }
+    if (assignment && assignment.shards.join() !== this.assignedShards?.join()) await this.assignShards(assignment.shards);
+  }
+
+  private async assignShards(shards: number[]): Promise<void> {
+    [this.assignedShards, this.hasCaughtUp] = [shards, false];
+    if (!this.options.storeCursors) for (const shard of this.cursors.keys()) if (!shards.includes(shard)) this.cursors.delete(shard);
+    await this.options.onAssign?.([...shards]);
   }
 
   private updateStatus({ batches, caught_up, heartbeat }: PollResponse, sentAt: Follower["heartbeatAt"]): void {
@@ -271,13 +279,20 @@ export class Follower {
       error: undefined,
     });
 
-    const [now, shardCount] = [performance.now(), this.assignedShards?.length ?? this.cursors.size];
-    if (batches.length > 0 || (heartbeat && 2 * staleShards.length <= shardCount)) {
+    const now = performance.now();
+    if (batches.length > 0 || (heartbeat && 2 * staleShards.length <= this.countShards())) {
       [this.progressAt, this.staleNodeDelayMs] = [now, MIN_STALE_NODE_DELAY_MS];
     } else if (now - this.progressAt >= this.staleNodeDelayMs && this.endpoints.length > 1) {
       [this.progressAt, this.staleNodeDelayMs] = [now, Math.min(2 * this.staleNodeDelayMs, MAX_STALE_NODE_DELAY_MS)];
       this.route.selectNext();
       this.endSession();
     }
+  }
+
+  /** loadCursors may also return the cursors of shards that the options do not select. */
+  private countShards(): number {
+    const { shards, partition: { index, count } = { index: 0, count: 1 } } = this.options;
+    if (this.assignedShards) return this.assignedShards.length;
+    return shards?.length ? new Set(shards).size : [...this.cursors.keys()].filter((shard) => shard % Math.max(count, 1) === index).length;
   }
 }

@@ -1,5 +1,5 @@
 // HTTP requests, and failover between the endpoints.
-import { EndpointError, isTemporary, RootdiffError, type ErrorCode } from "./errors.js";
+import { EndpointError, isTemporary, RootdiffError, STATUSES_BY_CODE, type ErrorCode } from "./errors.js";
 
 /** An attempt ends after this time without data. The timeout grows on a slow link or cluster. */
 export const MIN_ATTEMPT_TIMEOUT_MS = 3000;
@@ -82,7 +82,8 @@ export class Endpoint {
 
   private convertRefusal(status: number, text: string): RootdiffError {
     const { code, message = "" } = (tryParseJSON(text) ?? {}) as Failure;
-    if (typeof code === "string") return new RootdiffError(code, message);
+    // A proxy's error may have the same fields, and does not show whether a node has applied the request.
+    if (typeof code === "string" && STATUSES_BY_CODE[code] === status) return new RootdiffError(code, message);
     if (status === 413) return new RootdiffError("too_large", `${this.url}: a proxy refuses the size of the request`);
     // A proxy in front of a stopped node answers 502 or 503.
     return status >= 500 ? new EndpointError(this.url, "disconnected", `status ${status}`) : this.describeForeignAnswer(text, status);

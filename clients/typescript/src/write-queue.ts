@@ -5,6 +5,7 @@
 // unavailable shard is detached from its lane, and while it repeats a write, later requests withhold theirs with the same key hash.
 // So the writes to a key, or to the keys with one tag, apply in the order of their submission.
 import { EndpointError, isTemporary, RootdiffError, type ErrorCode } from "./errors.js";
+import { SizeLimit } from "./size-limit.js";
 import { fromBytes, type Data } from "./text.js";
 import { getBackoffMs, Route, sleep, type Endpoint } from "./transport.js";
 import { WriteRequest } from "./write-request.js";
@@ -24,7 +25,7 @@ const CONCLUSIVE_CODES: ErrorCode[] = ["condition_failed", "invalid_argument", "
 
 type Failure = { code: ErrorCode; message: string };
 
-const WITHHELD: Failure = { code: "unavailable", message: "the write was not sent, since an earlier one to its key has not ended" };
+const WITHHELD: Failure = { code: "unavailable", message: "the write was not sent, since earlier ones have not ended" };
 
 /** Hashes the tag of key, or all of it. */
 function hashKey(key: Data): number {
@@ -68,6 +69,7 @@ class Lane {
   readonly requests: WriteRequest[] = [];
   /** The last of the requests, unless it is being sent. */
   private openRequest: WriteRequest | undefined;
+  private readonly sizeLimit = new SizeLimit();
 
   constructor(private readonly route: Route, private readonly timeoutMs: number, private readonly detached: Set<WriteRequest>) {}
 
@@ -109,13 +111,15 @@ class Lane {
   /** Returns a result per index, or one failure of the request. */
   private async attemptWrites(request: WriteRequest, indexes: number[], route: Route, waitMs: number, maxTimeoutMs: number): Promise<(WriteResult | Failure)[] | Failure> {
     type Response = { results: (WriteResult | Failure)[] };
-    const [path, body] = [`/v1/write-many?wait=${waitMs}ms`, request.buildBody(indexes)];
+    const [path, body, startedAt] = [`/v1/write-many?wait=${waitMs}ms`, request.buildBody(indexes), performance.now()];
     try {
       const { results } = await route.attemptRequest((endpoint, timeoutMs) => endpoint.requestJSON<Response>(path, "results", { body, timeoutMs }), maxTimeoutMs, waitMs + 1000);
       if (results.length !== indexes.length) throw new Error(`expected ${indexes.length} results, actual ${results.length}`);
+      if (performance.now() - startedAt < waitMs + 1000) this.sizeLimit.recordFastResponse(body.length);
       return results;
     } catch (error) {
       if (!(error instanceof RootdiffError)) throw error;
+      if (error instanceof EndpointError && error.problem === "timeout") this.sizeLimit.recordTimeout(body.length);
       return { code: error instanceof EndpointError && error.problem !== "unreachable" ? "outcome_unknown" : error.code, message: error.message };
     }
   }
@@ -139,7 +143,8 @@ class Lane {
     let [route, waitMs, failureCount, getUncertainMs] = [this.route, MIN_WAIT_MS, 0, startStopwatch()];
     for (;;) {
       if (uncertain.size === 0) getUncertainMs = startStopwatch();
-      const sent = earlier.reduce((indexes, { pendingHashes }) => indexes.filter((index) => !pendingHashes.has(request.keyHashes[index])), pending);
+      const sendable = earlier.reduce((indexes, { pendingHashes }) => indexes.filter((index) => !pendingHashes.has(request.keyHashes[index])), pending);
+      const sent = request.takeFittingWrites(sendable, this.sizeLimit.maxByteCount);
       const results = sent.length === 0 ? [] : await this.attemptWrites(request, sent, route, waitMs, Math.max(extendDeadline() - performance.now(), 100));
       const isRequestFailure = !Array.isArray(results);
       const repeated = sent.filter((index, position) => {
@@ -157,14 +162,15 @@ class Lane {
       if (repeated.length < sent.length) [request.deadline, failureCount] = [performance.now() + this.timeoutMs, 0];
       if ((pending = pending.filter((index) => outcomes[index] === undefined)).length === 0) break;
       request.publishPending(pending);
-      // A failure of the node, or an overload, would also affect the lane's next request.
+      const isAdvancing = sent.length < sendable.length && repeated.length === 0;
+      // A failure of the node, an overload or a slow link would also affect the lane's next request.
       const isOverloaded = repeated.some((index) => failures.get(index)!.code === "overloaded");
-      if (!isRequestFailure && !isOverloaded && performance.now() >= detachableAt && this.detachRequest(request)) route = route.clone();
+      if (!isRequestFailure && !isOverloaded && !isAdvancing && performance.now() >= detachableAt && this.detachRequest(request)) route = route.clone();
       if (repeated.length > 0 && !isRequestFailure) {
         waitMs = Math.min(2 * waitMs, MAX_WAIT_MS);
         if (!isOverloaded) route.selectNext();
       }
-      const delayMs = getBackoffMs(++failureCount);
+      const delayMs = isAdvancing ? 0 : getBackoffMs(++failureCount);
       if (performance.now() + delayMs >= extendDeadline()) break;
       await sleep(delayMs);
       if (uncertain.size > 0 && getUncertainMs() >= MAX_RETRY_MS) break;

@@ -80,6 +80,13 @@ export class WriteRequest {
     this.publishPending([]);
   }
 
+  /** Returns the first of indexes whose writes fit into maxByteCount, and at least one. */
+  takeFittingWrites(indexes: number[], maxByteCount: number): number[] {
+    let byteCount = 0;
+    const count = indexes.findIndex((index) => (byteCount += this.offsets[index + 1] - this.offsets[index]) > maxByteCount);
+    return count < 0 ? indexes : indexes.slice(0, Math.max(count, 1));
+  }
+
   /** Returns the body with the writes at indexes, which ascend. */
   buildBody(indexes: number[]): Uint8Array<ArrayBuffer> {
     const { data, offsets, writeCount } = this;

@@ -1,6 +1,23 @@
 """The error codes of the API."""
 
 TEMPORARY_CODES = frozenset({"unavailable", "overloaded", "outcome_unknown", "slow_subscriber", "internal"})
+# A node sends each code with this HTTP status.
+STATUSES_BY_CODE = {
+    "invalid_argument": 400,
+    "unauthenticated": 401,
+    "permission_denied": 403,
+    "not_found": 404,
+    "write_loop": 409,
+    "resnapshot": 410,
+    "condition_failed": 412,
+    "too_large": 413,
+    "overloaded": 429,
+    "slow_subscriber": 429,
+    "internal": 500,
+    "unavailable": 503,
+    "outcome_unknown": 504,
+    "disk_full": 507,
+}
 
 
 class RootdiffError(Exception):

@@ -296,22 +296,28 @@ class Follower:
 
     def _apply_response(self, response: dict[str, Any]) -> Exception | None:
         """Returns the error of the handler if the cursors must be loaded again."""
-        options = self._options
         self._continuation = response.get("continuation")
-        if options.store_cursors:
+        if self._options.store_cursors:
             self._cursors = {}
         shards = response["assignment"]["shards"] if "assignment" in response else None
         self._has_joined |= shards is not None
+        # The assignment holds after the batches, which may be of gained shards and of lost ones.
+        batch_shards = {batch["shard"] for batch in response["batches"]}
+        if shards is not None and not batch_shards.issubset(self._assigned_shards or ()):
+            self._assign_shards(sorted(batch_shards.union(shards)))
         for batch in map(_decode_batch, response["batches"]):
             if error := self._apply_batch(batch):
                 return error
         if shards is not None and shards != self._assigned_shards:
-            self._assigned_shards, self._has_caught_up = shards, False
-            if not options.store_cursors:
-                self._cursors = {shard: self._cursors[shard] for shard in shards if shard in self._cursors}
-            if options.on_assign is not None:
-                options.on_assign(list(shards))
+            self._assign_shards(shards)
         return None
+
+    def _assign_shards(self, shards: list[int]) -> None:
+        self._assigned_shards, self._has_caught_up = shards, False
+        if not self._options.store_cursors:
+            self._cursors = {shard: self._cursors[shard] for shard in shards if shard in self._cursors}
+        if self._options.on_assign is not None:
+            self._options.on_assign(list(shards))
 
     def _apply_batch(self, batch: ChangeBatch) -> Exception | None:
         if self._stop.is_set():
@@ -342,13 +348,21 @@ class Follower:
             expires_at = self._heartbeat_at + _STATUS_LIFETIME if is_current else -math.inf
             self._options.on_status(FollowStatus(self._stale_shards, None, expires_at))
 
-        shard_count = len(self._cursors if self._assigned_shards is None else self._assigned_shards)
-        if response["batches"] or (heartbeat is not None and 2 * len(self._stale_shards) <= shard_count):
+        if response["batches"] or (heartbeat is not None and 2 * len(self._stale_shards) <= self._count_shards()):
             self._progress_at, self._stale_node_delay = time.monotonic(), _MIN_STALE_NODE_DELAY
         elif now - self._progress_at >= self._stale_node_delay and len(self._endpoints) > 1:
             self._progress_at, self._stale_node_delay = now, min(2 * self._stale_node_delay, _MAX_STALE_NODE_DELAY)
             self._route.select_next()
             self._end_session()
+
+    def _count_shards(self) -> int:
+        """load_cursors may also return the cursors of shards that the options do not select."""
+        if self._assigned_shards is not None:
+            return len(self._assigned_shards)
+        if self._options.shards:
+            return len(set(self._options.shards))
+        index, count = self._options.partition or (0, 1)
+        return sum(shard % max(count, 1) == index for shard in self._cursors)
 
 
 def _capture_error(call: Callable[[], object]) -> Exception | None:

@@ -1,5 +1,6 @@
 """HTTP requests, and failover between the endpoints."""
 
+import contextlib
 import http.client
 import ipaddress
 import json
@@ -12,7 +13,7 @@ from collections.abc import Callable, Generator, Iterable, Mapping
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, urlencode, urlsplit
 
-from ._errors import TEMPORARY_CODES, NoAnswerError, RootdiffError, create_error
+from ._errors import STATUSES_BY_CODE, TEMPORARY_CODES, NoAnswerError, RootdiffError, create_error
 
 Result = TypeVar("Result")
 
@@ -129,13 +130,14 @@ class Endpoint:
                 connection.close()
 
     def _convert_refusal(self, status: int, body: bytes) -> RootdiffError:
-        try:
+        # A proxy's error may have the same fields, and does not show whether a node has applied the request.
+        with contextlib.suppress(ValueError, KeyError, TypeError):
             fields = json.loads(body)
-            return create_error(fields["code"], fields["message"])
-        except (ValueError, KeyError, TypeError):
-            if status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
-                return create_error("too_large", f"{self.url.geturl()}: a proxy refuses the size of the request")
-            return self._describe_foreign_answer(f"status {status}, {body[:100]!r}")
+            if STATUSES_BY_CODE[fields["code"]] == status:
+                return create_error(fields["code"], fields["message"])
+        if status == http.HTTPStatus.REQUEST_ENTITY_TOO_LARGE:
+            return create_error("too_large", f"{self.url.geturl()}: a proxy refuses the size of the request")
+        return self._describe_foreign_answer(f"status {status}, {body[:100]!r}")
 
     def _describe_foreign_answer(self, answer: str) -> RootdiffError:
         return NoAnswerError("unavailable", f"{self.url.geturl()}: the answer is not from a rootdiff node ({answer})")

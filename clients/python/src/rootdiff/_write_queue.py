@@ -17,6 +17,7 @@ from typing import Any
 
 from ._errors import TEMPORARY_CODES, NoAnswerError, RootdiffError, create_error
 from ._records import Data
+from ._size_limit import SizeLimit
 from ._transport import Endpoint, Route, get_backoff
 from ._writes import WriteResult
 
@@ -31,7 +32,7 @@ _MAX_DETACHED_REQUESTS = 64
 # A node waits this many seconds for the shards. The time doubles with each response that needs a repeat.
 # A request stays in its lane for at least the minimum, so that a frequent key does not exhaust the detached requests.
 _MIN_WAIT_SECONDS, _MAX_WAIT_SECONDS = 2, 10
-_WITHHELD = {"code": "unavailable", "message": "the write was not sent, since an earlier one to its key has not ended"}
+_WITHHELD = {"code": "unavailable", "message": "the write was not sent, since earlier ones have not ended"}
 # Shards keep an idempotency key for twice this time.
 MAX_RETRY_SECONDS = 300.0
 # A repeat that gets one of these shows that no earlier attempt was applied.
@@ -134,6 +135,7 @@ class Lane:
     def __init__(self, route: Route, timeout: float, lock: threading.Lock, detached: list[Request]) -> None:
         self._route, self._timeout, self._lock, self._detached = route, timeout, lock, detached
         self.requests: deque[Request] = deque()
+        self.size_limit = SizeLimit()
         # The last of the requests, unless it is being sent.
         self.open_request: Request | None = None
 
@@ -194,16 +196,23 @@ def _start_stopwatch() -> Callable[[], float]:
     return lambda: max(time.monotonic() - monotonic_start, time.time() - wall_start)
 
 
-def _attempt_writes(items: list[str], route: Route, wait: int, timeout: float) -> tuple[list[dict[str, Any]], bool]:
+def _attempt_writes(
+    items: list[str], route: Route, size_limit: SizeLimit, wait: int, timeout: float
+) -> tuple[list[dict[str, Any]], bool]:
     """Returns a result per item, and whether they all stand for one failure of the request."""
     path, body = f"/v1/write-many?wait={wait}", f'{{"writes":[{",".join(items)}]}}'
+    started_at = time.monotonic()
     try:
         response = route.attempt_request(
             lambda endpoint, seconds: endpoint.request_json(path, body, seconds, "results"), timeout, wait + 1
         )
     except RootdiffError as error:
+        if isinstance(error, NoAnswerError) and isinstance(error.__cause__, TimeoutError):
+            size_limit.record_timeout(len(body))
         code = "outcome_unknown" if isinstance(error, NoAnswerError) else error.code
         return [{"code": code, "message": error.message}] * len(items), True
+    if time.monotonic() - started_at < wait + 1:
+        size_limit.record_fast_response(len(body))
     return response["results"], False
 
 
@@ -216,6 +225,7 @@ def _send_request(request: Request, earlier: list[Request], route: Route, timeou
     pending, uncertain = list(range(len(request.items))), set[int]()
     request.deadline, failure_count, wait = time.monotonic() + timeout, 0, _MIN_WAIT_SECONDS
     get_uncertain_seconds, detachable_at = _start_stopwatch(), time.monotonic() + _MIN_WAIT_SECONDS
+    size_limit = request.lane.size_limit
     while True:
         if not uncertain:
             get_uncertain_seconds = _start_stopwatch()
@@ -224,10 +234,12 @@ def _send_request(request: Request, earlier: list[Request], route: Route, timeou
             sent = [index for index in pending if request.key_hashes[index] not in hashes]
             withheld = [index for index in pending if request.key_hashes[index] in hashes]
         request.deadline = max(other.deadline for other in [request, *earlier])
-        results, is_request_failure = list[dict[str, Any]](), False
+        results, is_request_failure, deferred = list[dict[str, Any]](), False, list[int]()
         if sent:
             items, max_timeout = [request.items[index] for index in sent], max(request.deadline - time.monotonic(), 0.1)
-            results, is_request_failure = _attempt_writes(items, route, wait, max_timeout)
+            sent_count = size_limit.count_fitting_items(items)
+            sent, deferred = sent[:sent_count], sent[sent_count:]
+            results, is_request_failure = _attempt_writes(items[:sent_count], route, size_limit, wait, max_timeout)
         if len(results) == len(request.items) and not any("code" in result for result in results):
             request.results = results
             return
@@ -244,12 +256,13 @@ def _send_request(request: Request, earlier: list[Request], route: Route, timeou
                 _record_error(request, index, index in uncertain, is_request_failure)
         if len(repeated) < len(sent):
             request.deadline, failure_count = time.monotonic() + timeout, 0
-        if not (pending := sorted(repeated + withheld)):
+        if not (pending := sorted(repeated + withheld + deferred)):
             return
         request.publish_pending(pending)
-        # A failure of the node, or an overload, would also affect the lane's next request.
+        is_advancing = bool(deferred) and not repeated
+        # A failure of the node, an overload or a slow link would also affect the lane's next request.
         is_overloaded = any(request.results[index]["code"] == "overloaded" for index in repeated)
-        is_detachable = not is_request_failure and not is_overloaded and time.monotonic() >= detachable_at
+        is_detachable = not (is_request_failure or is_overloaded or is_advancing) and time.monotonic() >= detachable_at
         if is_detachable and request.lane.detach_request(request):
             route = copy.copy(route)
         if repeated and not is_request_failure:
@@ -257,7 +270,7 @@ def _send_request(request: Request, earlier: list[Request], route: Route, timeou
             if not is_overloaded:
                 route.select_next()
         failure_count += 1
-        delay = get_backoff(failure_count)
+        delay = 0.0 if is_advancing else get_backoff(failure_count)
         if time.monotonic() + delay >= max(other.deadline for other in [request, *earlier]):
             break
         time.sleep(delay)
