@@ -23,6 +23,7 @@ A read waits until an entry has reached its second, and requests one on an idle 
 - **A peer's clock as a point.** Network delay then looks like skew. A reading is an interval, and counts as the leader's clock if it contains that.
 - **Otherwise, the bound nearest to the leader's clock.** A new leader with a wrong clock then believed a paused peer's late first reply, and the simulation found a write dated 0.9 s late. Such a reading now keeps both bounds.
 - **The lower of two clocks** while the third voter is silent. A wrong one can be either. The leader keeps both quorum bounds, and the shard's own time breaks the tie.
+- **If the lower bound is far behind, the upper one is right.** That deleted live records ([tcore-9](bugs/tcore-9-minority-clock-advances-the-time.md)). The leader now lists every possible median, and passes one only if its *upper* bound is behind.
 - **The round's start time** for a write. A round can be older than the request, which dated a write before it was sent.
 - **Resetting the publish interval at a boundary.** All busy shards would then publish in the same rounds.
 - `history` stopped at its version limit inside an undo run, whose next record completes the last version. The model test found it.
@@ -45,7 +46,7 @@ The checker's `times_exact` compares reads by time with the acknowledged writes 
 
 ## What remains
 
-- With a voter down, a second voter whose clock is behind can delay the time by its error.
-- A leader's clock that is wrong by less than the delay of a peer's replies cannot be told from a right one until a faster reply arrives.
+- With a voter down, a second voter whose clock is behind can delay the time by its error, and always delays expiry by it.
+- A leader's clock that is wrong by less than the delay of a peer's replies (500 ms, or the link's round trip) cannot be told from a right one until a faster reply arrives.
 - If most clocks are set back by over 5 s, earlier seconds become ambiguous and get `resnapshot`.
 - `cluster recover` can lose writes, and so change the state at a second.

@@ -23,7 +23,7 @@ type Group struct {
 	// recoveryWait is nil unless the replica polls its peers.
 	recoveryWait     atomic.Pointer[recoveryWait]
 	caughtUpReplicas atomic.Pointer[[]ReplicaID]
-	quorumClock      atomic.Pointer[clockBounds]
+	quorumClock      atomic.Pointer[[]clockBounds]
 	quorumWriteRate  atomic.Int64
 	confirmedAt      atomic.Int64
 	appliedIndex     atomic.Uint64

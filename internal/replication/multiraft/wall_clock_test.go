@@ -16,7 +16,7 @@ func TestDelayedReplyKeepsTheBoundsOfAClockThatHasNotJumped(t *testing.T) {
 }
 
 func TestClockThatDiffersFromTheLeadersKeepsBothBounds(t *testing.T) {
-	clock := peerClock{clockBounds{0, 2000}, true}
+	clock := peerClock{clockBounds: clockBounds{0, 2000}, isKnown: true}
 	for ownOffset, expected := range map[int64]clockBounds{-9000: {0, 2000}, 7: {7, 7}, 9000: {0, 2000}} {
 		require.Equal(t, expected, clockBounds{clock.getLowerBound(1, ownOffset), -clock.getLowerBound(-1, ownOffset)}, "ownOffset %d", ownOffset)
 	}

@@ -20,7 +20,7 @@ const (
 
 // ExpiryClock is the time by which records expire.
 type ExpiryClock struct {
-	// Time has been reached by the voters' clocks and by an applied entry, so lastJump has every jump up to it.
+	// Time has been reached by the clocks of a quorum and by an applied entry, so lastJump has every jump up to it.
 	Time     time.Time
 	lastJump timeJump
 }
@@ -33,7 +33,7 @@ func (c ExpiryClock) IsSuspended(addedAt time.Time) bool {
 // ReadExpiryClock fails unless the replica leads. On an idle shard it requests an entry once the present has reached
 // nextDeadline, unless that is zero, and every timeTickInterval.
 func (r *Replica) ReadExpiryClock(nextDeadline time.Time) (ExpiryClock, error) {
-	present, err := r.GetTime()
+	present, quorumTime, err := r.proposer.requestTime(0)
 	if err != nil {
 		return ExpiryClock{}, err
 	}
@@ -41,10 +41,11 @@ func (r *Replica) ReadExpiryClock(nextDeadline time.Time) (ExpiryClock, error) {
 	clock, second := ExpiryClock{Time: time.UnixMilli(int64(applied.timeMs)), lastJump: applied.lastJump}, present.Truncate(time.Second)
 	isAwaited := nextDeadline.After(clock.Time) && !nextDeadline.After(second)
 	if lag := present.Sub(clock.Time); isAwaited || lag >= timeTickInterval || lag < -maxTimeLead {
-		_, err = r.proposer.requestTime(uint64(max(second.UnixMilli(), 1)))
+		_, _, err = r.proposer.requestTime(uint64(max(second.UnixMilli(), 1)))
 	}
-	if present.Before(clock.Time) {
-		clock.Time = present
+	// The present can rest on fewer clocks while voters are silent, which does not justify a delete.
+	if quorumTime.Before(clock.Time) {
+		clock.Time = quorumTime
 	}
 	return clock, err
 }

@@ -24,26 +24,26 @@ const (
 )
 
 // GetTime returns the present time by the voters' clocks. Only the leader knows it.
-func (r *Replica) GetTime() (time.Time, error) { return r.proposer.requestTime(0) }
+func (r *Replica) GetTime() (time.Time, error) {
+	present, _, err := r.proposer.requestTime(0)
+	return present, err
+}
 
-// requestTime returns the present time. Once that has reached timeMs, it has the shard's time reach it too, and set back if
-// it is far ahead. A timeMs of 0 requests nothing.
-func (p *proposer) requestTime(timeMs uint64) (present time.Time, err error) {
-	now, t, isKnown := time.Now(), &p.time, false
+// requestTime returns the present time, and the time that the clocks of a quorum have reached. Once the present has reached
+// timeMs, it has the shard's time reach it too, and set back if it is far ahead. A timeMs of 0 requests nothing.
+func (p *proposer) requestTime(timeMs uint64) (present, quorumTime time.Time, err error) {
+	now, t := time.Now(), &p.time
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.isLeader && t.source != nil {
-		t.earliest, t.latest, isKnown = t.source.GetQuorumTime(now)
-	}
-	if !isKnown {
-		return present, p.newNotLeaderError(false)
+	if !p.isLeader || t.source == nil || !t.readMedians(now) {
+		return present, quorumTime, p.newNotLeaderError(false)
 	}
 	nextMs := t.getTimeMs(p.clock.value + now.Sub(p.clock.updatedAt))
-	present = time.UnixMilli(int64(nextMs)).Add(t.getCorrection(nextMs))
+	present, quorumTime = time.UnixMilli(int64(nextMs)).Add(t.getCorrection(nextMs)), t.medians[0].Earliest
 	lastMs, presentMs := t.getTimeMs(t.stamp), uint64(max(present.UnixMilli(), 0))
 	switch {
 	case timeMs == 0:
-		return present, nil
+		return present, quorumTime, nil
 	case lastMs > presentMs+uint64(maxTimeLead.Milliseconds()):
 		t.requestedMs = 1
 	case lastMs < timeMs && timeMs <= presentMs && (t.requestedMs == 0 || timeMs < t.requestedMs):
@@ -52,7 +52,7 @@ func (p *proposer) requestTime(timeMs uint64) (present time.Time, err error) {
 	if t.requestedMs > 0 {
 		p.replica.group.Wake()
 	}
-	return present, nil
+	return present, quorumTime, nil
 }
 
 func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339) }
@@ -61,7 +61,7 @@ func formatTime(at time.Time) string { return at.UTC().Format(time.RFC3339) }
 func (r *Replica) awaitTime(ctx context.Context, at time.Time) (applied *appliedTime, present time.Time, err error) {
 	timeMs := uint64(at.UnixMilli())
 	for interval := minTimePollInterval; ; interval = min(2*interval, maxTimePollInterval) {
-		if present, err = r.proposer.requestTime(timeMs); err != nil {
+		if present, _, err = r.proposer.requestTime(timeMs); err != nil {
 			return nil, present, err
 		}
 		if at.Sub(present) > maxAwaitedTime {

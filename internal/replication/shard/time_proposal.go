@@ -19,8 +19,10 @@ const (
 
 // timeSource is the part of multiraft.Group that reads the voters' clocks. The entries of a group without it have no marks.
 type timeSource interface {
-	GetQuorumTime(now time.Time) (earliest, latest time.Time, isKnown bool)
+	AppendMedianTimes(times []multiraft.TimeRange, now time.Time) []multiraft.TimeRange
 }
+
+var _ timeSource = (*multiraft.Group)(nil)
 
 // leaderTime dates the entries of one leader term.
 type leaderTime struct {
@@ -28,8 +30,8 @@ type leaderTime struct {
 	// mark is the latest, and the zero value if there is none. stamp is that of the last entry.
 	mark  timeMark
 	stamp time.Duration
-	// earliest and latest are the source's last result.
-	earliest, latest time.Time
+	// medians is the source's last result.
+	medians []multiraft.TimeRange
 	// requestedMs is a time that a reader waits for an entry to reach.
 	requestedMs uint64
 }
@@ -54,18 +56,23 @@ func (t *leaderTime) getTimeMs(stamp time.Duration) uint64 {
 	return t.mark.timeMs + uint64(stamp.Milliseconds()) - t.mark.stampMs
 }
 
-// getCorrection returns what must be added to timeMs to agree with the voters' clocks. If a voter is silent and the
-// others disagree, timeMs decides which of them is right: it is never far ahead of a right clock.
+// readMedians returns false while the voters' clocks are unknown.
+func (t *leaderTime) readMedians(now time.Time) (isKnown bool) {
+	t.medians = t.source.AppendMedianTimes(t.medians[:0], now)
+	return len(t.medians) > 0
+}
+
+// getCorrection returns what must be added to timeMs to agree with the voters' clocks. It advances the time only to a value
+// that a right clock has reached. If voters are silent, that is the lowest possible median that timeMs does not disprove:
+// timeMs is never far ahead of a right clock, so a median whose upper bound is far behind it is wrong.
 func (t *leaderTime) getCorrection(timeMs uint64) time.Duration {
-	current := time.UnixMilli(int64(timeMs))
-	toEarliest, toLatest := t.earliest.Sub(current), t.latest.Sub(current)
-	switch {
-	case toEarliest >= 0:
-		return toEarliest
-	case toLatest < -toEarliest, -toEarliest > maxTimeLead:
-		return toLatest
+	current, medians := time.UnixMilli(int64(timeMs)), t.medians
+	for ; len(medians) > 1; medians = medians[1:] {
+		if lead := current.Sub(medians[0].Latest); lead <= min(max(medians[1].Earliest.Sub(current), 0), maxTimeLead) {
+			break
+		}
 	}
-	return toEarliest
+	return min(max(medians[0].Earliest.Sub(current), 0), medians[0].Latest.Sub(current))
 }
 
 // advanceClock brings clock to now, and returns the time of an entry with its new value and whether that needs a mark.
@@ -115,8 +122,7 @@ func (p *proposer) takeTimeEntry(now time.Time) (next *proposal, header entryHea
 	if t.source == nil {
 		return nil, header, 0
 	}
-	var isKnown bool
-	if t.earliest, t.latest, isKnown = t.source.GetQuorumTime(now); !isKnown {
+	if !t.readMedians(now) {
 		return nil, header, idleWakeInterval
 	}
 	if !p.hasUnpublishedWrites && t.requestedMs == 0 {

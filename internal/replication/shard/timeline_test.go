@@ -11,6 +11,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 	"github.com/fourwinds-freight/rootdiff/internal/testing/virtualtime"
 )
 
@@ -24,8 +25,9 @@ type timedFixture struct {
 	answers    map[int64]wire.Root
 }
 
-func (f *timedFixture) GetQuorumTime(now time.Time) (earliest, latest time.Time, isKnown bool) {
-	return now.Add(f.earliestSkew), now.Add(f.latestSkew), true
+func (f *timedFixture) AppendMedianTimes(times []multiraft.TimeRange, now time.Time) []multiraft.TimeRange {
+	earliest, latest := now.Add(f.earliestSkew), now.Add(f.latestSkew)
+	return append(times, multiraft.TimeRange{Earliest: earliest, Latest: earliest}, multiraft.TimeRange{Earliest: latest, Latest: latest})
 }
 
 func runTimedTest(t *testing.T, name string, retention time.Duration, test func(*timedFixture)) {
