@@ -76,6 +76,14 @@ type Cluster struct {
 // StartCluster returns a healthy cluster, which ends with the test. The test fails if a node exits by itself, unless it calls
 // SetExitHandler.
 func StartCluster(t *testing.T, config Config) *Cluster {
+	c := startNodes(t, config)
+	require.NoError(t, c.initializeCluster())
+	c.WaitUntilHealthy()
+	return c
+}
+
+// startNodes returns a cluster that is not initialized.
+func startNodes(t *testing.T, config Config) *Cluster {
 	config.NodeCount, config.ShardCount, config.ReplicaCount = cmp.Or(config.NodeCount, 4), cmp.Or(config.ShardCount, 4), cmp.Or(config.ReplicaCount, 3)
 	c := &Cluster{t: t, config: config, directory: GetOutputDirectory(), network: network.New()}
 	if _, err := os.Stat(filepath.Join(c.directory, "certificates")); err == nil { // The test has another cluster.
@@ -100,8 +108,6 @@ func StartCluster(t *testing.T, config Config) *Cluster {
 	for index := range config.NodeCount {
 		require.NoError(t, c.Restart(index))
 	}
-	c.initializeCluster()
-	c.WaitUntilHealthy()
 	return c
 }
 
@@ -117,10 +123,12 @@ func (c *Cluster) getCertificateFiles(name string) (files certificate.Files) {
 	return files
 }
 
-func (c *Cluster) initializeCluster() {
+func (c *Cluster) initializeCluster() error {
 	time.Sleep(time.Second) // The founder contacts each of its seeds.
 	connection, err := c.DialNode(0)
-	require.NoError(c.t, err)
+	if err != nil {
+		return err
+	}
 	defer connection.Close()
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
@@ -128,7 +136,7 @@ func (c *Cluster) initializeCluster() {
 		ShardCount: uint32(c.config.ShardCount), ReplicaCount: uint32(c.config.ReplicaCount),
 		RetentionMs: uint64(c.config.Retention.Milliseconds()), RepairGraceMs: uint64(c.config.RepairGrace.Milliseconds()),
 	}})
-	require.NoError(c.t, err)
+	return err
 }
 
 // GetCheckOptions returns the options with which check.Record uses the cluster, except for the duration, rate and faults.

@@ -41,14 +41,11 @@ type Service struct {
 	coordinator *Coordinator
 }
 
-// NewService starts a term, which ends with term. listCommitted returns the records of this node's Table.
-func NewService(term context.Context, leader metadata.Leader, listCommitted func() []*peerpb.GroupRecord) *Service {
-	records := listCommitted()
-	var newestUnixMs int64
-	for _, record := range records {
-		newestUnixMs = max(newestUnixMs, record.ContactUnixMs)
-	}
-	clock := metadata.NewClock(newestUnixMs, time.Now())
+// NewService starts a term, which ends with term. listCommitted returns the records of this node's Table, and bound is this node's.
+func NewService(term context.Context, leader metadata.Leader, listCommitted func() []*peerpb.GroupRecord, bound metadata.ClockBound) *Service {
+	records, now := listCommitted(), time.Now()
+	bound.AddRecords(nil, records, now)
+	clock := metadata.NewClock(bound.GetUnixMs(now), now)
 	coordinator := NewCoordinator(records, getForcedVersion(leader.GetState()), clock.GetOrigin())
 	coordinator.isUnconfirmed = true // An earlier term may have ended before it saved the effects of the confirmation, so runLocked repeats them.
 	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: coordinator}

@@ -22,7 +22,7 @@ func TestRecoveryOfAnEarlierFormatBlocksNoGroup(t *testing.T) {
 	h.startProcess("a", false).leave()
 	hasUnknownHolders := func(isUnconfirmed *bool) bool {
 		leader := stateLeader{state: &peerpb.ClusterState{ForcedVersion: 7, IsUnconfirmed: isUnconfirmed}}
-		return NewService(t.Context(), leader, h.table.ListRecords).coordinator.groups[getRecordID(h.table.ListRecords()[0])].hasUnknownHolders()
+		return NewService(t.Context(), leader, h.table.ListRecords, metadata.ClockBound{}).coordinator.groups[getRecordID(h.table.ListRecords()[0])].hasUnknownHolders()
 	}
 	require.False(t, hasUnknownHolders(nil))
 	require.True(t, hasUnknownHolders(new(true)))

@@ -1,12 +1,17 @@
 package metadata
 
-import "time"
+import (
+	"time"
 
-// Clock dates the consumer records of one term. It starts at the wall clock, or after the newest replicated record if
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+)
+
+// Clock dates the consumer records of one term. It starts at the wall clock, or after the clocks of earlier terms if
 // that is later, and then follows the monotonic clock. A later record thus has a later time, whatever any wall clock does.
 type Clock struct{ startedAt, origin time.Time }
 
-// NewClock returns the clock of a term that starts at now, a result of time.Now. newestUnixMs is the latest time in any replicated record.
+// NewClock returns the clock of a term that starts at now, a result of time.Now. newestUnixMs is the value of a ClockBound that has
+// seen every replicated record.
 func NewClock(newestUnixMs int64, now time.Time) Clock {
 	return Clock{startedAt: now, origin: time.UnixMilli(max(now.UnixMilli(), newestUnixMs+1))}
 }
@@ -24,4 +29,33 @@ func (c Clock) GetHorizon(now time.Time, age time.Duration) int64 {
 		return 0
 	}
 	return c.ConvertTime(now).Add(-age).UnixMilli()
+}
+
+// ClockBound is a replica's lower bound for the clocks of earlier terms, which follows the monotonic clock. With it, a term whose
+// wall clock is behind the records still counts the time since they were written. The zero value has seen no record.
+type ClockBound struct {
+	unixMs     int64
+	observedAt time.Time
+}
+
+// AddRecords takes records that were written before now, a result of time.Now.
+func (b *ClockBound) AddRecords(slots []*peerpb.SlotRecord, groups []*peerpb.GroupRecord, now time.Time) {
+	var newestUnixMs int64
+	for _, record := range slots {
+		newestUnixMs = max(newestUnixMs, record.ActiveUnixMs)
+	}
+	for _, record := range groups {
+		newestUnixMs = max(newestUnixMs, record.GetContactUnixMs())
+	}
+	if newestUnixMs > b.GetUnixMs(now) {
+		*b = ClockBound{newestUnixMs, now}
+	}
+}
+
+// GetUnixMs returns the bound at now, a result of time.Now, or 0 without a record.
+func (b ClockBound) GetUnixMs(now time.Time) int64 {
+	if b.unixMs == 0 {
+		return 0
+	}
+	return b.unixMs + now.Sub(b.observedAt).Milliseconds()
 }

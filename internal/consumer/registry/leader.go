@@ -43,14 +43,12 @@ type job struct {
 	result chan error
 }
 
-// NewLeader starts a term, which ends with term. table is this node's, and only the proposals of the Leader may change it.
-func NewLeader(term context.Context, leader metadata.Leader, table *Table, groups Groups, logger *slog.Logger) *Leader {
-	var newestUnixMs int64
-	for _, r := range table.ListRecords() {
-		newestUnixMs = max(newestUnixMs, r.ActiveUnixMs)
-	}
+// NewLeader starts a term, which ends with term. table and bound are this node's, and only the proposals of the Leader may change table.
+func NewLeader(term context.Context, leader metadata.Leader, table *Table, groups Groups, bound metadata.ClockBound, logger *slog.Logger) *Leader {
+	now := time.Now()
+	bound.AddRecords(table.ListRecords(), nil, now)
 	return &Leader{
-		term: term, metadata: leader, table: table, groups: groups, clock: metadata.NewClock(newestUnixMs, time.Now()), logger: logger,
+		term: term, metadata: leader, table: table, groups: groups, clock: metadata.NewClock(bound.GetUnixMs(now), now), logger: logger,
 		jobs: make(chan job), unsaved: map[recordKey]*record{},
 	}
 }

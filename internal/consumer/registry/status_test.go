@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 )
 
@@ -103,7 +104,7 @@ func TestOnlyAConsumerWithoutAHoldIsForgotten(t *testing.T) {
 		f.stopSlotAt(10, 12)
 		f.endTerm()
 		// The rounds of a whole day would take long, so the term starts that much earlier.
-		f.leader = NewLeader(f.Context(), f, f.table, f, f.leader.logger)
+		f.leader = NewLeader(f.Context(), f, f.table, f, metadata.ClockBound{}, f.leader.logger)
 		time.Sleep(testRetention + expiredListingDuration)
 		go f.leader.Run(time.Second)
 		time.Sleep(2 * time.Second)

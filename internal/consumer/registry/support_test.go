@@ -14,6 +14,7 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -70,7 +71,7 @@ func (f *fixture) changeLeader() {
 	synctest.Wait()
 	var term context.Context
 	term, f.endTerm = context.WithCancel(f.Context())
-	f.leader = NewLeader(term, f, f.table, f, slog.New(slog.DiscardHandler))
+	f.leader = NewLeader(term, f, f.table, f, metadata.ClockBound{}, slog.New(slog.DiscardHandler))
 	go f.leader.Run(time.Second)
 }
 

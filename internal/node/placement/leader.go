@@ -86,8 +86,9 @@ func startLeader(m *machine) *leader {
 		proposalSemaphore: make(chan struct{}, 1), roundDue: make(chan struct{}, 1), startedAt: time.Now(), listeningSince: time.Now(), heartbeats: map[uint32]heartbeat{}, replacementTimes: map[uint64]time.Time{},
 	}
 	l.ctx, l.cancel = context.WithCancel(m.agent.ctx)
-	l.groups = group.NewService(l.ctx, leaderAccess{l}, m.listGroups)
-	l.consumers = registry.NewLeader(l.ctx, leaderAccess{l}, m.slots, l.groups, m.agent.config.Logger)
+	clockBound := m.getClockBound()
+	l.groups = group.NewService(l.ctx, leaderAccess{l}, m.listGroups, clockBound)
+	l.consumers = registry.NewLeader(l.ctx, leaderAccess{l}, m.slots, l.groups, clockBound, m.agent.config.Logger)
 	m.agent.leader.Store(l)
 	m.agent.startWorker(l.runMutations)
 	m.agent.startWorker(l.runController)

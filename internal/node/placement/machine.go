@@ -12,6 +12,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/diskerror"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/group"
+	"github.com/fourwinds-freight/rootdiff/internal/consumer/metadata"
 	"github.com/fourwinds-freight/rootdiff/internal/consumer/registry"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
@@ -105,6 +106,7 @@ type machine struct {
 	legacyConsumers registry.LegacyTable // Empty after the migration.
 	slots           *registry.Table
 	groups          group.Table
+	clockBound      metadata.ClockBound // It is not replicated.
 }
 
 func (m *machine) TakeProposal(time.Time) (multiraft.Proposal, time.Duration) {
@@ -169,6 +171,11 @@ func (m *machine) applyEntry(entry multiraft.Entry) (isApplied bool, err error) 
 	m.legacyConsumers.ApplyEntry(command, m.state.GetHolds())
 	m.slots.ApplyEntry(command)
 	m.groups.ApplyChanges(command.GroupChanges)
+	groupRecords := make([]*peerpb.GroupRecord, len(command.GroupChanges))
+	for index, change := range command.GroupChanges {
+		groupRecords[index] = change.Record
+	}
+	m.clockBound.AddRecords(command.SlotRecords, groupRecords, time.Now())
 	return true, nil
 }
 
@@ -189,6 +196,12 @@ func (m *machine) getVersion() uint64 {
 	return m.state.GetVersion()
 }
 
+func (m *machine) getClockBound() metadata.ClockBound {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.clockBound
+}
+
 func (m *machine) takeSnapshot() *peerpb.MetadataSnapshot {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -200,6 +213,7 @@ func (m *machine) loadSnapshot(snapshot *peerpb.MetadataSnapshot) {
 	m.appliedIndex, m.state = snapshot.AppliedIndex, snapshot.State
 	m.legacyConsumers, m.slots = registry.NewLegacyTable(snapshot.Consumers), registry.NewTable(snapshot.SlotRecords)
 	m.groups = group.NewTable(snapshot.Groups)
+	m.clockBound.AddRecords(snapshot.SlotRecords, snapshot.Groups, time.Now())
 }
 
 // buildSnapshot returns all replicated state. The caller holds mutex.
