@@ -237,6 +237,9 @@ func (c *cluster) runMonitor() {
 		}
 	}
 	isWriting := c.client.bufferedBytes.Load() > 0 || !c.client.batches.releaseIfUnused()
+	if isWriting {
+		c.client.refreshOldTopology(now)
+	}
 	if isActive || isWriting {
 		c.armMonitor()
 	}

@@ -125,7 +125,7 @@ func (c *Client) GetTopology(ctx context.Context) (*rootdiffv1.Topology, error) 
 		if c.lifetime.Err() != nil {
 			return nil, errClosed
 		}
-		topology, err := c.fetchTopology(ctx, 0)
+		topology, err := c.fetchSurvivingTopology(ctx, 0)
 		if err == nil {
 			err = c.installTopology(topology)
 		}
@@ -196,7 +196,7 @@ func (c *Client) runRefresh(delay time.Duration) {
 		interval, knownVersion, delay = refreshInterval, current.routing.Load().version, max(delay, rand.N(firstContactInterval))
 	}
 	wait.Sleep(c.lifetime, delay)
-	topology, err := c.fetchTopology(c.lifetime, knownVersion)
+	topology, err := c.fetchSurvivingTopology(c.lifetime, knownVersion)
 	if err == nil {
 		err = c.installTopology(topology)
 	}

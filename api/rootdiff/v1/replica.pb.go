@@ -95,8 +95,11 @@ type Topology struct {
 	StandbyNodes []*Node `protobuf:"bytes,45,rep,name=standby_nodes,json=standbyNodes,proto3" json:"standby_nodes,omitempty"`
 	// As recovery_generations, for the last restart that may have lost a root which a PageRead with is_standby_only has reached.
 	StandbyLossGenerations map[uint32]uint64 `protobuf:"bytes,46,rep,name=standby_loss_generations,json=standbyLossGenerations,proto3" json:"standby_loss_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The gRPC addresses of some members that are cut off from the responder's side of the cluster. They may have recovered
+	// without it, and then have a higher version. This field changes without a new version.
+	SilentAddresses []string `protobuf:"bytes,47,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -237,6 +240,13 @@ func (x *Topology) GetStandbyNodes() []*Node {
 func (x *Topology) GetStandbyLossGenerations() map[uint32]uint64 {
 	if x != nil {
 		return x.StandbyLossGenerations
+	}
+	return nil
+}
+
+func (x *Topology) GetSilentAddresses() []string {
+	if x != nil {
+		return x.SilentAddresses
 	}
 	return nil
 }
@@ -1882,7 +1892,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\x98\a\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xc3\a\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1901,7 +1911,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x14recovery_generations\x18) \x03(\v2..rootdiff.v1.Topology.RecoveryGenerationsEntryR\x13recoveryGenerations\x12*\n" +
 	"\x11expiry_rule_count\x18* \x01(\rR\x0fexpiryRuleCount\x126\n" +
 	"\rstandby_nodes\x18- \x03(\v2\x11.rootdiff.v1.NodeR\fstandbyNodes\x12k\n" +
-	"\x18standby_loss_generations\x18. \x03(\v21.rootdiff.v1.Topology.StandbyLossGenerationsEntryR\x16standbyLossGenerations\x1aF\n" +
+	"\x18standby_loss_generations\x18. \x03(\v21.rootdiff.v1.Topology.StandbyLossGenerationsEntryR\x16standbyLossGenerations\x12)\n" +
+	"\x10silent_addresses\x18/ \x03(\tR\x0fsilentAddresses\x1aF\n" +
 	"\x18RecoveryGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

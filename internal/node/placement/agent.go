@@ -68,11 +68,13 @@ type Agent struct {
 	lastContactAt atomic.Pointer[time.Time]
 	// unknownPeerAddress is that of the last caller that was no member in this node's state, or nil; see stale_state.go.
 	unknownPeerAddress atomic.Pointer[string]
-	tokenLease         tokenLease
-	rateLimiter        *quota.Limiter
-	fairShare          *quota.FairShare
-	confirmation       stateConfirmation
-	fence              fenceState
+	// silentNodeIDs is the last SyncResponse.silent_node_ids, or nil.
+	silentNodeIDs atomic.Pointer[[]uint32]
+	tokenLease    tokenLease
+	rateLimiter   *quota.Limiter
+	fairShare     *quota.FairShare
+	confirmation  stateConfirmation
+	fence         fenceState
 
 	// ScrubFiles reports to the writers of the files through these.
 	membershipDamaged     chan struct{}

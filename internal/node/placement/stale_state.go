@@ -27,6 +27,7 @@ func (a *Agent) runMemberProbes() {
 		var reports nodeReports
 		if l := a.leader.Load(); l != nil {
 			reports = l.getReports(time.Now())
+			a.silentNodeIDs.Store(new(l.drawSilentNodeIDs(time.Now())))
 		} else if time.Since(*a.lastSyncedAt.Load()) < livenessTimeout || rand.IntN(max(countMembers(a.getState()), 1)) >= maxProbeCount {
 			continue
 		}

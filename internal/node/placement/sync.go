@@ -49,6 +49,9 @@ func (a *Agent) syncWith(address string, isForwarder bool) (*peerpb.SyncResponse
 	if response.IsRecorded {
 		a.lastSyncedAt.Store(&sentAt)
 		a.tokenLease.syncedAt.Store(&sentAt)
+		if a.leader.Load() == nil {
+			a.silentNodeIDs.Store(&response.SilentNodeIds)
+		}
 	}
 	for _, hint := range response.AddressHints {
 		if hint.NodeId != a.identity.Load().NodeID {
@@ -117,7 +120,7 @@ func (a *Agent) answerSync(ctx context.Context, request *peerpb.SyncRequest) (*p
 		}
 	}
 	response.ConfirmationOffsetMs = a.confirmation.getOffsetMs(arrivedAt)
-	state, response.Leader = a.getState(), a.getLeaderID()
+	state, response.Leader, response.SilentNodeIds = a.getState(), a.getLeaderID(), a.getSilentNodeIDs()
 	if !response.IsRecorded {
 		response.AddressHints = a.listAddressHints(state)
 	}

@@ -34,13 +34,27 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 			return nil, refusal
 		}
 	}
+	silentAddresses := s.node.agent.ListSilentAddresses()
 	if request.KnownVersion < topology.Version {
-		return topology, nil
+		return addSilentAddresses(topology, silentAddresses), nil
 	}
 	return &rootdiffv1.Topology{
 		ClusterId: topology.ClusterId, Version: topology.Version, ShardCount: topology.ShardCount,
 		ReplicaCount: topology.ReplicaCount, RetentionMs: topology.RetentionMs, RelayNodeIds: topology.RelayNodeIds, FormatVersion: topology.FormatVersion,
+		SilentAddresses: silentAddresses,
 	}, nil
+}
+
+// addSilentAddresses returns topology, or a shallow copy with addresses.
+func addSilentAddresses(topology *rootdiffv1.Topology, addresses []string) *rootdiffv1.Topology {
+	if len(addresses) == 0 {
+		return topology
+	}
+	copied := &rootdiffv1.Topology{SilentAddresses: addresses}
+	for field, value := range topology.ProtoReflect().Range {
+		copied.ProtoReflect().Set(field, value)
+	}
+	return copied
 }
 
 // admitStream returns the shard count if the stream names its cluster, which newHandshakeHandle has compared, and the node is not withdrawn.

@@ -2384,7 +2384,9 @@ type SyncResponse struct {
 	// When the state was last known to be current, relative to the arrival of the request. Unset if never.
 	ConfirmationOffsetMs *int64 `protobuf:"zigzag64,6,opt,name=confirmation_offset_ms,json=confirmationOffsetMs,proto3,oneof" json:"confirmation_offset_ms,omitempty"`
 	// The responder.
-	NodeId        uint32 `protobuf:"varint,20,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	NodeId uint32 `protobuf:"varint,20,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Some members whose heartbeats the metadata leader lacks.
+	SilentNodeIds []uint32 `protobuf:"varint,21,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2459,6 +2461,13 @@ func (x *SyncResponse) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *SyncResponse) GetSilentNodeIds() []uint32 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
 }
 
 type ForwardHeartbeatsRequest struct {
@@ -3405,7 +3414,7 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\x1c.rootdiff.peer.v2.NodeReportR\x06report\x12#\n" +
 	"\rknown_version\x18\a \x01(\x04R\fknownVersion\x12!\n" +
 	"\fis_delegated\x18\b \x01(\bR\visDelegatedJ\x04\b\x06\x10\aJ\x04\b\t\x10\n" +
-	"\"\xb6\x02\n" +
+	"\"\xde\x02\n" +
 	"\fSyncResponse\x124\n" +
 	"\x05delta\x18\x01 \x01(\v2\x1e.rootdiff.peer.v2.ClusterStateR\x05delta\x12\x1f\n" +
 	"\vis_recorded\x18\x02 \x01(\bR\n" +
@@ -3413,7 +3422,8 @@ const file_internal_protocol_peerpb_placement_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12B\n" +
 	"\raddress_hints\x18\x04 \x03(\v2\x1d.rootdiff.peer.v2.AddressHintR\faddressHints\x129\n" +
 	"\x16confirmation_offset_ms\x18\x06 \x01(\x12H\x00R\x14confirmationOffsetMs\x88\x01\x01\x12\x17\n" +
-	"\anode_id\x18\x14 \x01(\rR\x06nodeIdB\x19\n" +
+	"\anode_id\x18\x14 \x01(\rR\x06nodeId\x12&\n" +
+	"\x0fsilent_node_ids\x18\x15 \x03(\rR\rsilentNodeIdsB\x19\n" +
 	"\x17_confirmation_offset_msJ\x04\b\x05\x10\x06\"\xea\x01\n" +
 	"\x18ForwardHeartbeatsRequest\x12\x1d\n" +
 	"\n" +
