@@ -4,6 +4,7 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,9 +17,11 @@ import (
 func TestLagCountsTheFailoverFromALeaderWhoseClockIsAhead(t *testing.T) {
 	RunTest(t, Options{SeedCount: 1}, func(t *testing.T) {
 		cluster := startNodes(t, Config{NodeCount: 3, ShardCount: 1})
-		require.NoError(t, cluster.SetClockOffset(0, time.Hour))
+		require.NoError(t, cluster.SetClockOffset(founderIndex, time.Hour))
 		require.NoError(t, cluster.initializeCluster())
-		require.EqualValues(t, 1, cluster.WaitUntilHealthy().Metadata.Leader)
+		status := cluster.WaitUntilHealthy()
+		leader := status.Nodes[slices.IndexFunc(status.Nodes, func(node *rootdiffv1.NodeStatus) bool { return node.Id == status.Metadata.Leader })]
+		require.Equal(t, cluster.ListNodes()[founderIndex].GRPCAddress, leader.GrpcAddress)
 		store := cluster.NewClient()
 		member := cluster.StartClientProcess(func(config client.Config) {
 			follower, err := client.New(config)
@@ -32,7 +35,7 @@ func TestLagCountsTheFailoverFromALeaderWhoseClockIsAhead(t *testing.T) {
 		require.NoError(t, err)
 		changedAt := time.Now()
 		time.Sleep(time.Minute)
-		cluster.Kill(0)
+		cluster.Kill(founderIndex)
 		time.Sleep(10 * time.Second)
 
 		cluster.CallAdmin(func(ctx context.Context, admin rootdiffv1.AdminClient) error {

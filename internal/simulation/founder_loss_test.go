@@ -14,25 +14,28 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
+// founderIndex is the first --join node of node 0, which passes the init request to it.
+const founderIndex = 1
+
 func TestMetadataSurvivesTheFoundersDiskOnceTheShardsArePlaced(t *testing.T) {
 	RunTest(t, Options{SeedCount: 1}, func(t *testing.T) {
 		cluster := startNodes(t, Config{NodeCount: 3})
-		cluster.GetNetwork().SetDelay(0, 50*time.Millisecond)
+		cluster.GetNetwork().SetDelay(founderIndex, 50*time.Millisecond)
 		go func() { _ = cluster.initializeCluster() }() // The founder is killed during the call.
 		hasPlacedShards := func() bool {
-			log, err := cluster.ReadLog(0)
+			log, err := cluster.ReadLog(founderIndex)
 			require.NoError(t, err)
 			return bytes.Contains(log, []byte("placed the shards"))
 		}
 		for startedAt := time.Now(); !hasPlacedShards(); time.Sleep(5 * time.Millisecond) {
 			require.Less(t, time.Since(startedAt), time.Minute, "no shard was placed")
 		}
-		cluster.Kill(0)
-		require.NoError(t, cluster.GetDisk(0).Erase())
-		require.NoError(t, cluster.Restart(0))
+		cluster.Kill(founderIndex)
+		require.NoError(t, cluster.GetDisk(founderIndex).Erase())
+		require.NoError(t, cluster.Restart(founderIndex))
 		time.Sleep(time.Minute)
 
-		connection, err := cluster.DialNode(1)
+		connection, err := cluster.DialNode(2)
 		require.NoError(t, err)
 		defer connection.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
