@@ -35,6 +35,16 @@ Testers found twelve bugs, most because a session held state that no request nam
 
 That renewal leaves one case. An abandoned poll starts a session, which joins and reads a page, while the consumer gets a later page from the replaced session. So a session that has delivered nothing is not continued with a page.
 
+The cost, for one HTTP consumer of 64 shards, with three nodes on 3 shared cores, in three alternating runs:
+
+| Consumer | Snapshot of 40 MB, before; after (s) | Idle poll (ms, median) | Poll with a waiting change (ms, median) |
+|---|---|---|---|
+| No group | 0.86, 0.49, 0.41; 0.78, 0.56, 0.45 | 3.45; 3.31 | 4.5; 4.4 |
+| Own cursors | 0.42, 0.43, 0.42; 0.50, 0.39, 0.44 | 3.27; 3.32 | 4.5; 4.5 |
+| Stored cursors | 3.08, 3.04, 2.97; 3.28, 3.12, 3.26 | 3.17; 3.15 | 28.2; 28.6 |
+
+The later build also has other changes of the follower.
+
 `TestPolledCopiesEqualTheWrites` runs ten pollers of all kinds, which change nodes, lose responses, delay requests and get evicted, beside node faults. Its first version passed on the old code: with steady writes, no response is empty.
 With quiet rounds, and a check that no older batch follows a newer one, 3 of 4 seeds fail there.
 

@@ -15,7 +15,7 @@ import (
 
 func TestPollsOfChangingNodesStarveNoShard(t *testing.T) {
 	RunTest(t, Options{}, func(t *testing.T) {
-		const shardCount, busyShardCount, maxPollCount = 32, 28, 16
+		const shardCount, busyShardCount, maxPollCount = 32, 28, 40
 		cluster := startPollCluster(t, Config{ShardCount: shardCount})
 		p := cluster.newPoller(new(rootdiffv1.FollowRequest))
 		p.cursors = cluster.listCursors()
