@@ -308,3 +308,5 @@ func (h *Host) fail(err error) {
 		}
 	})
 }
+
+func (h *Host) isDiskLow() bool { return h.config.IsDiskLow != nil && h.config.IsDiskLow() }

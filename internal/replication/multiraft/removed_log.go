@@ -39,7 +39,7 @@ func (w *worker) retireAfterPreservingEntries(slot *groupSlot, record replicaRec
 		w.post(func() {
 			slot.tombstone.hasEntries = false
 			w.replaceLogWithTombstone(slot, record)
-			w.discardMachine(slot, true, func() {})
+			w.discardMachineAfterSync(slot, true, func() {})
 		})
 	})
 }

@@ -93,7 +93,7 @@ func (w *worker) handleCreateRequest(m message, request *createRequest) {
 // createReplica fills a slot without a replica, and calls onOpened once the new one is durable and open.
 func (w *worker) createReplica(slot *groupSlot, configuration *configuration, onOpened func(*replica)) {
 	slot.isCreating = true
-	w.discardMachine(slot, true, func() {
+	w.discardMachineAfterSync(slot, true, func() {
 		slot.isCreating = false
 		incarnation := 1 + w.random.Uint64N(1<<(63-membership.NodeIDBits)-1)
 		id := ReplicaID(incarnation<<membership.NodeIDBits) | ReplicaID(w.host.config.NodeID)
@@ -116,8 +116,7 @@ func (w *worker) addReplica(slot *groupSlot, record replicaRecord) *replica {
 func (r *replica) remove(isDisposable bool) {
 	w := r.worker
 	r.logger.Info("deleting a replica that is not a member", "configuration_index", r.configuration.entry.index)
-	isDiskLow := w.host.config.IsDiskLow != nil && w.host.config.IsDiskLow()
-	if !isDisposable && !isDiskLow {
+	if !isDisposable && !w.host.isDiskLow() {
 		r.requestFlush()
 	}
 	r.close()
@@ -135,13 +134,24 @@ func (r *replica) remove(isDisposable bool) {
 		return
 	}
 	w.replaceLogWithTombstone(r.slot, record)
-	w.discardMachine(r.slot, isRetired, func() {})
+	w.discardMachineAfterSync(r.slot, isRetired, func() {})
 }
 
 func (w *worker) replaceLogWithTombstone(slot *groupSlot, record replicaRecord) {
 	w.batch.Remove(slot.id)
 	w.batch.SetMetadata(slot.id, record.encode())
 	w.batch.SetHardState(slot.id, &pb.HardState{Term: new(slot.tombstone.term)})
+}
+
+// discardMachineAfterSync waits until the slot's tombstone is durable, since a start takes a log without its machine for damage.
+// On a low disk it does not, since that sync may need the machine's space. A later replica opens its machine after a later sync.
+func (w *worker) discardMachineAfterSync(slot *groupSlot, isRetired bool, onDestroyed func()) {
+	discard := func() { w.discardMachine(slot, isRetired, onDestroyed) }
+	if slot.tombstone == nil || w.host.isDiskLow() {
+		discard()
+		return
+	}
+	w.batchCallbacks = append(w.batchCallbacks, discard)
 }
 
 func (w *worker) discardMachine(slot *groupSlot, isRetired bool, onDestroyed func()) {

@@ -76,7 +76,7 @@ func (w *worker) truncateLogs() {
 	for _, pinning := range config.Log.ListPinningGroups(w.logGrowth.addSample(stats.WrittenBytes)) {
 		pinningGroups[pinning.Group] = pinning
 	}
-	retainedBytes, isDiskLow := stats.RetainedBytes, config.IsDiskLow != nil && config.IsDiskLow()
+	retainedBytes, isDiskLow := stats.RetainedBytes, w.host.isDiskLow()
 	arePinsIgnored := isDiskLow || retainedBytes/maxPinnedLogFactor > config.MaxLogBytes
 	w.visitReplicas(func(r *replica) {
 		durableIndex, oldIndex := r.getTruncatableIndex(), pinningGroups[r.slot.id].Index

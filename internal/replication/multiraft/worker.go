@@ -64,6 +64,8 @@ type worker struct {
 
 	batch  raftlog.Batch
 	writes []*pendingWrite
+	// batchCallbacks run once batch and all earlier ones are durable, before the callbacks of writes.
+	batchCallbacks []func()
 	// writeStartTicks holds the tick at which each batch in flight was appended.
 	writeStartTicks   []int64
 	slowDiskUntilTick int64

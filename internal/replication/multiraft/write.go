@@ -107,17 +107,21 @@ func (r *replica) finishWrite(write *pendingWrite) {
 }
 
 func (w *worker) appendBatch() {
-	if w.batch.IsEmpty() && len(w.writes) == 0 {
+	if w.batch.IsEmpty() && len(w.writes) == 0 && len(w.batchCallbacks) == 0 {
 		return
 	}
 	writes, startedAt, operation := w.writes, w.now, w.beginOperation(observer.LogStage, w.now)
-	w.writes = make([]*pendingWrite, 0, len(writes))
+	callbacks := w.batchCallbacks
+	w.writes, w.batchCallbacks = make([]*pendingWrite, 0, len(writes)), nil
 	w.writeStartTicks = append(w.writeStartTicks, w.tickCount)
 	w.host.appendToLog(&w.batch, func() {
 		w.endOperation(operation)
 		w.post(func() {
 			w.writeStartTicks = w.writeStartTicks[1:]
 			w.observeStage(observer.LogStage, &w.logBaseline, startedAt, w.now)
+			for _, callback := range callbacks {
+				callback()
+			}
 			w.finishWrites(writes)
 		})
 	})
