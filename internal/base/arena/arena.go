@@ -12,6 +12,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 )
 
@@ -166,8 +167,11 @@ func (a *Arena) addSlab(byteCount int) Block {
 	return Block(index) << offsetBits
 }
 
-// Free releases a result of Allocate, and overwrites its first 4 bytes.
+// Free releases a result of Allocate, and may overwrite it.
 func (a *Arena) Free(block Block, capacity int) {
+	if invariants.Enabled {
+		invariants.OverwriteBytes(unsafe.Slice((*byte)(a.GetPointer(block)), capacity))
+	}
 	if a.countBlock(block, -capacity); a.usages[block.getSlabIndex()].isRetired {
 		a.releaseSlabIfUnused(block.getSlabIndex())
 		return

@@ -10,3 +10,14 @@ func Assertf(condition bool, format string, arguments ...any) {
 		panic("invariant violated: " + fmt.Sprintf(format, arguments...))
 	}
 }
+
+// OverwriteBytes fills memory that was freed if the assertions are enabled, so that a later use shows.
+func OverwriteBytes(data []byte) {
+	if !Enabled || len(data) == 0 {
+		return
+	}
+	data[0] = 0xdb
+	for filledBytes := 1; filledBytes < len(data); filledBytes *= 2 {
+		copy(data[filledBytes:], data[:filledBytes])
+	}
+}

@@ -4,6 +4,8 @@ package recycle
 import (
 	"math/bits"
 	"sync"
+
+	"github.com/fourwinds-freight/rootdiff/internal/base/invariants"
 )
 
 const (
@@ -46,6 +48,7 @@ func RecycleBuffer(buffer []byte) {
 	}
 	pool, capacity := getSizeClass(cap(buffer))
 	if capacity == cap(buffer) {
+		invariants.OverwriteBytes(buffer[:capacity])
 		empty := buffer[:0]
 		pool.Put(&empty)
 	}
