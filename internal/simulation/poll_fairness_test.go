@@ -36,6 +36,7 @@ func TestPollsOfChangingNodesStarveNoShard(t *testing.T) {
 		require.LessOrEqual(t, pollCount, maxPollCount)
 	})
 }
+
 // findKey returns a key prefix of shard.
 func (c *pollCluster) findKey(shard uint32) string {
 	for index := 0; ; index++ {
