@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Credential renewal](credential-renewal.md): reloading in clients, and when a refusal is final.
 - [Format upgrades](format-upgrade.md): switching formats in a running cluster, which the next entry replaces; an independent check of upgrades from the three releases.
 - [One protocol version](one-protocol-version.md): a full stop, and migration at the start.
+- [Format 5](format-5.md): raising the version without repeating the migration.
 
 ## Doorbells and diffs
 

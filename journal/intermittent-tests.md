@@ -30,3 +30,27 @@ Only the end of a long output is read, so a failed run ends with each failed tes
 | `TestSlowUploadWithoutSocketStatisticsIsSaved` | It inferred from a timeout of 8 s that an upload of 6 s was not repeated | It counts the bytes. Without the presumed upload time it fails, with twice as many |
 
 Pausing a test's processes at random with `SIGSTOP` found more than busy cores did.
+
+## Removing the causes by kind
+
+Fixing the tests that had failed was not enough. The next full run failed two others, `TestDoorbellsOfPushedShardsStopAndResume` and `TestOnlyTheFirstListeningAddressIsDialledLate`.
+An independent model tester then repeated every package under random pauses, and sorted 23 failing tests into kinds. Each kind now has one remedy.
+
+| Kind | Remedy |
+|---|---|
+| The test asserts that no failure detector fires, or has a real-time limit on work that is counted in ticks | The client's tests against the fake cluster run in virtual time, on in-memory connections. Only two that need sockets or subtests remain in real time |
+| An assumed order of two goroutines | The test waits for the event. The test of muted doorbells narrowed its feed before the last shard was muted, which left three shards, below the minimum for another narrowing |
+| Unseeded randomness | gRPC's jitter is off in the test of redials, which now checks all 40 addresses. The property tests have a fixed seed. CI replays the committed fuzz inputs, and `scripts/fuzz.sh` searches for new ones |
+| The search for a linearization had a timeout | It has a limit of 5 million steps. The largest search of the simulation's runs took 8,416 steps for 7,630 operations, and an exponential one takes about 6 s and 1 GiB per million |
+| The checker took a stall of its machine for a broken promise | It records a gap of 250 ms in its own execution as a fault. A bound starts again at the gap's end, unless it had already passed. Late reads have their own verdict, `reads_available` |
+| A procedure had to fit into a fixed window of load | The window stays open until the procedure has ended. Its limit of 38 s is unchanged, and starts again after a stall |
+| Steps with time bounds ran beside each other | `test`, `race`, `promises`, `cluster`, `netns` and `disks` run alone, and the first two with 9 packages and 9 tests at once on 32 cores |
+| Product bugs | [frame-1](bugs/frame-1-send-succeeds-after-the-end.md), [entry-1](bugs/entry-1-declared-length-is-allocated.md) and [soak-1](bugs/soak-1-kill-during-a-removal-reports-damage.md) |
+
+The conversion to virtual time was mechanical, except for one test that slept under the fake's mutex: a goroutine that waits for a mutex stops the virtual clock, so the fake now delays its response instead.
+
+soak-1 had been left open as harmless. But the simulation fails on any report of damage, and every change shifts its schedules, so each commit was a new draw. An open bug that a fault test can reach is an intermittent failure.
+
+One failure is unexplained. `TestConcurrentRangeReadsWaitForEachOther` failed once in 9 runs of its package, with one thread per process and three runnable threads per core: the node closed prompt HTTP connections as stalled.
+It did not recur in 40 runs with pauses, 48 on starved cores, 48 bursts beside a paused node, or with clients that paused before, within or after their request.
+The budget measures a transfer until its goroutine runs again, so the node may have counted its own scheduling delay as the client's.
