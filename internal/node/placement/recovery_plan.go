@@ -206,10 +206,8 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 	}
 	plan.report.NodeId = nodeID
 	plan.force = &peerpb.ForcedGroup{Group: group, NodeId: nodeID, ReplicaId: best.GetReplicaId(), ConfigurationIndex: configuration.GetIndex(), CommitIndex: best.GetCommitIndex(),
-		LastIndex: plan.report.LastGeneration, KeepsStandbyRoots: best != nil && s.hasIntactSite(record)}
+		LastIndex: plan.report.LastGeneration, KeepsStandbyRoots: best != nil && s.hasAllStandbyEntries(record, plan.report.LastGeneration)}
 	for _, replica := range s.replicas[group] {
-		// A standby replica that was being rebuilt may lack what its predecessor had stored.
-		plan.force.KeepsStandbyRoots = plan.force.KeepsStandbyRoots && replica.StandbyIndex <= plan.force.LastIndex
 		plan.highestTerm = max(plan.highestTerm, replica.Term)
 		plan.highestIndex = max(plan.highestIndex, replica.LastIndex, replica.AppliedIndex, replica.Configuration.Index)
 	}
@@ -219,16 +217,31 @@ func (s *survey) planGroup(record *peerpb.PlacementRecord, emptiesLostShards boo
 	return plan
 }
 
-// hasIntactSite reports whether some site has replicas of the group, and has lost none. It then has all that was stored in two sites.
-func (s *survey) hasIntactSite(record *peerpb.PlacementRecord) bool {
+// hasAllStandbyEntries reports whether a log that ends at lastIndex is certain to have every entry that was stored in two sites.
+// That requires a site that has entries of the group and has lost none, and a loss in at most one site.
+func (s *survey) hasAllStandbyEntries(record *peerpb.PlacementRecord, lastIndex uint64) bool {
+	// A replica that was being rebuilt may lack what its predecessor had stored.
+	for _, replica := range s.replicas[record.Group] {
+		if replica.StandbyIndex > lastIndex {
+			return false
+		}
+	}
 	hasEntries, hasLoss := map[string]bool{}, map[string]bool{}
-	members := parseVoterSets(s.getConfiguration(record.Group))
+	configuration := s.getConfiguration(record.Group)
+	members := parseVoterSets(configuration)
 	for _, id := range slices.Concat(listHosts(record), record.StandbyNodeIds, membership.ListNodes(members.Members)) {
 		site, replica, memberID := getSite(getNode(s.state, id).GetNode()), s.replicas[record.Group][id], members.FindReplica(id)
-		hasEntries[site] = hasEntries[site] || replica.GetLastIndex() > 0
-		hasLoss[site] = hasLoss[site] || s.isGone(id) || replica.GetIsDamaged() || memberID != 0 && !s.hasReplica(record.Group, memberID)
+		if replica.GetLastIndex() > 0 {
+			hasEntries[site] = true
+		}
+		// StandbyIndex is not durable. Without it, the disk must be proven, and the log must reach the newest configuration,
+		// because the entry that removes a predecessor follows all entries that the predecessor has stored.
+		mayLackEntries := replica.GetReplicaId() != 0 && replica.StandbyIndex == 0 && (replica.MayBeRolledBack || lastIndex < configuration.GetIndex())
+		if s.isGone(id) || replica.GetIsDamaged() || memberID != 0 && !s.hasReplica(record.Group, memberID) || mayLackEntries {
+			hasLoss[site] = true
+		}
 	}
-	return slices.ContainsFunc(slices.Collect(maps.Keys(hasEntries)), func(site string) bool { return hasEntries[site] && !hasLoss[site] })
+	return len(hasLoss) <= 1 && slices.ContainsFunc(slices.Collect(maps.Keys(hasEntries)), func(site string) bool { return !hasLoss[site] })
 }
 
 // getLastUsableIndex omits the entries of replica that their leader, if that survives, has not committed. A retry may have been refused.

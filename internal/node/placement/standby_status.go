@@ -62,17 +62,24 @@ func (l *leader) estimateStandbyLag(state *peerpb.ClusterState, now time.Time) (
 func buildStandbyStatus(state *peerpb.ClusterState, reports nodeReports, observations map[multiraft.GroupID]groupObservation) *rootdiffv1.StandbyStatus {
 	status := &rootdiffv1.StandbyStatus{}
 	isOutside := func(id uint32) bool { return !isInPrimarySite(state, id) && !getNode(state, id).GetIsLost() }
+	isInStandbySite := func(id uint32) bool { return getSite(getNode(state, id).GetNode()) == state.Config.GetStandbySite() }
 	for _, record := range listGroups(state) {
 		observed := observations[record.Group]
 		isCurrent := func(id uint32) bool {
 			return reports[id] != nil && observed.historyProblems[id] == "" &&
 				slices.Contains(slices.Concat(observed.leader.GetCaughtUp(), observed.leader.GetCaughtUpLearners()), id)
 		}
-		switch {
+		// A group that awaits a switchover has its voters in the standby site, and its standby replicas in the primary site.
+		// Any other group keeps those of a former standby site until it has a complete one in the present standby site.
+		standbyIDs := record.StandbyNodeIds
+		if !slices.ContainsFunc(listHosts(record), isInStandbySite) {
+			standbyIDs = slices.DeleteFunc(slices.Clone(standbyIDs), func(id uint32) bool { return !isInStandbySite(id) })
+		}
+		switch hasCurrentReplica := slices.ContainsFunc(standbyIDs, isCurrent); {
 		case state.Config.GetStandbySite() == "":
-		case !record.HasStandbyCopy:
+		case !record.HasStandbyCopy, !hasCurrentReplica && len(standbyIDs) < len(record.StandbyNodeIds):
 			status.BuildingGroupCount++
-		case !slices.ContainsFunc(record.StandbyNodeIds, isCurrent):
+		case !hasCurrentReplica:
 			status.LaggingGroupCount++
 		}
 		if slices.ContainsFunc(listHosts(record), isOutside) {

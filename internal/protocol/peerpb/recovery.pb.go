@@ -333,6 +333,7 @@ type ReplicaInspection struct {
 	StandbyIndex          uint64                 `protobuf:"varint,15,opt,name=standby_index,json=standbyIndex,proto3" json:"standby_index,omitempty"`
 	OwnTerm               uint64                 `protobuf:"varint,16,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
 	OwnCommitIndex        uint64                 `protobuf:"varint,17,opt,name=own_commit_index,json=ownCommitIndex,proto3" json:"own_commit_index,omitempty"`
+	MayBeRolledBack       bool                   `protobuf:"varint,18,opt,name=may_be_rolled_back,json=mayBeRolledBack,proto3" json:"may_be_rolled_back,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -484,6 +485,13 @@ func (x *ReplicaInspection) GetOwnCommitIndex() uint64 {
 		return x.OwnCommitIndex
 	}
 	return 0
+}
+
+func (x *ReplicaInspection) GetMayBeRolledBack() bool {
+	if x != nil {
+		return x.MayBeRolledBack
+	}
+	return false
 }
 
 // ForcedGroup is multiraft.ForceRequest, for the replica on node_id.
@@ -663,7 +671,7 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\x04R\amembers\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x04R\x06voters\x12'\n" +
-	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\x8f\x05\n" +
+	"\x0foutgoing_voters\x18\x04 \x03(\x04R\x0eoutgoingVoters\"\xbc\x05\n" +
 	"\x11ReplicaInspection\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1d\n" +
 	"\n" +
@@ -686,7 +694,8 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12#\n" +
 	"\rstandby_index\x18\x0f \x01(\x04R\fstandbyIndex\x12\x19\n" +
 	"\bown_term\x18\x10 \x01(\x04R\aownTerm\x12(\n" +
-	"\x10own_commit_index\x18\x11 \x01(\x04R\x0eownCommitIndex\"\xa8\x02\n" +
+	"\x10own_commit_index\x18\x11 \x01(\x04R\x0eownCommitIndex\x12+\n" +
+	"\x12may_be_rolled_back\x18\x12 \x01(\bR\x0fmayBeRolledBack\"\xa8\x02\n" +
 	"\vForcedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1d\n" +

@@ -47,7 +47,9 @@ type Inspection struct {
 	IsDamaged, LacksHistory, IsLeader bool
 	// IsUnproven is true while the replica waits for all its peers, or for ConfirmDisk.
 	IsUnproven bool
-	// StandbyIndex is the highest that a leader has reported as stored in two sites.
+	// MayBeRolledBack is true until an unproven replica has caught up, or until ConfirmDisk.
+	MayBeRolledBack bool
+	// StandbyIndex is the highest that a leader has reported to this process as stored in two sites, or 0.
 	StandbyIndex uint64
 	// This replica led OwnTerm, and committed none of that term's entries after OwnCommitIndex. Both may be 0.
 	OwnTerm, OwnCommitIndex uint64
@@ -90,6 +92,7 @@ func (w *worker) inspectSlots() (inspections []Inspection) {
 			Group: id, Term: r.term, Replica: r.id, LastTerm: r.lastEntry.term, LastIndex: r.lastEntry.index, CommitIndex: r.commitIndex, AppliedIndex: status.AppliedIndex,
 			Configuration: r.configuration.export(), IsDamaged: r.damage != nil, IsUnproven: r.recovery.GetState() == recovery.Polling,
 			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt, StandbyIndex: r.group.standby.index.Load(),
+			MayBeRolledBack: !r.recovery.IsProven() && r.recovery.GetState() != recovery.Confirmed,
 		}
 		ownCommit := r.getLastOwnCommit()
 		inspection.OwnTerm, inspection.OwnCommitIndex = ownCommit.term, ownCommit.index
