@@ -17,6 +17,7 @@ var mutatingMethods = []string{
 	rootdiffv1.Admin_Drain_FullMethodName,
 	rootdiffv1.Admin_Remove_FullMethodName,
 	rootdiffv1.Admin_SetConfig_FullMethodName,
+	rootdiffv1.Admin_SwitchOver_FullMethodName,
 	rootdiffv1.Admin_RemoveConsumer_FullMethodName,
 	rootdiffv1.Admin_SeekConsumer_FullMethodName,
 	rootdiffv1.Admin_AddExpiryRule_FullMethodName,
