@@ -8,11 +8,12 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 )
 
 const maxStopReasons = 20
 
-// checkSafeToStop asks the affected nodes directly, so the answer is fresh and needs no metadata group.
+// checkSafeToStop asks the affected nodes directly, so the answer is fresh. It needs the metadata group only if a node of stopping is silent.
 func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdiffv1.SafeToStopResponse, error) {
 	state, err := a.getMemberState()
 	if err != nil {
@@ -26,21 +27,21 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 			return nil, err
 		}
 	}
-	affected := slices.DeleteFunc(listGroups(state), func(record *peerpb.PlacementRecord) bool {
-		return !slices.ContainsFunc(stopping, func(id uint32) bool { return isHostedOn(record, id) })
-	})
-	ids, probedIDs := slices.Clone(stopping), map[uint32][]uint32{}
-	for _, record := range affected {
-		remaining := slices.DeleteFunc(listHosts(record), func(id uint32) bool { return slices.Contains(stopping, id) })
-		ids = append(ids, remaining...)
-		for index, id := range remaining {
-			probedIDs[id] = append(probedIDs[id], slices.Concat(remaining[:index], remaining[index+1:])...)
-		}
+	affected, reports := a.pollAffectedNodes(ctx, state, stopping)
+	refreshed, err := a.refreshState(ctx, state, reports)
+	if err != nil {
+		return nil, err
 	}
-	reports := nodeReports{}
-	a.pollReports(ctx, reports, ids, probedIDs)
+	if refreshed != state {
+		state = refreshed
+		affected, reports = a.pollAffectedNodes(ctx, state, stopping)
+	}
 	reasons := findStopReasons(affected, reports, stopping)
+	hasMetadataLeader := indexReports(reports)[multiraft.MetadataGroup].leader != nil
 	for _, id := range stopping {
+		if reports[id] == nil && !hasMetadataLeader {
+			reasons = append(reasons, fmt.Sprintf("the groups of node %d are unknown, because neither it nor a metadata leader answers node %d", id, a.identity.Load().NodeID))
+		}
 		for _, replica := range reports[id].GetReplicas() {
 			if reports[id].StateVersion > state.Version && isInPrimarySite(state, id) && !slices.ContainsFunc(affected, func(r *peerpb.PlacementRecord) bool { return r.Group == replica.Group }) {
 				reasons = append(reasons, fmt.Sprintf("%s is moving to node %d", nameGroup(replica.Group), id))
@@ -51,6 +52,24 @@ func (a *Agent) checkSafeToStop(ctx context.Context, stopping []uint32) (*rootdi
 		reasons = append(reasons[:maxStopReasons], fmt.Sprintf("and %d more", len(reasons)-maxStopReasons))
 	}
 	return &rootdiffv1.SafeToStopResponse{IsSafe: len(reasons) == 0, Reasons: reasons}, nil
+}
+
+// pollAffectedNodes returns the groups that stopping hosts in state, and the reports of their hosts and of the metadata group's.
+func (a *Agent) pollAffectedNodes(ctx context.Context, state *peerpb.ClusterState, stopping []uint32) ([]*peerpb.PlacementRecord, nodeReports) {
+	affected := slices.DeleteFunc(listGroups(state), func(record *peerpb.PlacementRecord) bool {
+		return !slices.ContainsFunc(stopping, func(id uint32) bool { return isHostedOn(record, id) })
+	})
+	ids, probedIDs := slices.Concat(stopping, listHosts(state.Metadata)), map[uint32][]uint32{}
+	for _, record := range affected {
+		remaining := slices.DeleteFunc(listHosts(record), func(id uint32) bool { return slices.Contains(stopping, id) })
+		ids = append(ids, remaining...)
+		for index, id := range remaining {
+			probedIDs[id] = append(probedIDs[id], slices.Concat(remaining[:index], remaining[index+1:])...)
+		}
+	}
+	reports := nodeReports{}
+	a.pollReports(ctx, reports, ids, probedIDs)
+	return affected, reports
 }
 
 // findStopReasons returns a reason for each group that could not commit without stopping, in its present

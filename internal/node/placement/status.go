@@ -36,16 +36,16 @@ func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest
 		}
 		response, err := tryLeader(ctx, a, timeout, rootdiffv1.Admin_Status_FullMethodName, request,
 			func(l *leader, ctx context.Context, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
-				return a.collectStatus(ctx, a.getState(), l, request), nil
+				return a.collectStatus(ctx, a.getState(), l, request)
 			})
 		if err == nil || isForwarded(ctx) {
 			return response, err
 		}
 	}
-	return a.collectStatus(ctx, state, l, request), nil
+	return a.collectStatus(ctx, state, l, request)
 }
 
-func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l *leader, request *rootdiffv1.StatusRequest) *rootdiffv1.StatusResponse {
+func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l *leader, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
 	var ids []uint32
 	for _, record := range listMembers(state) {
 		ids = append(ids, record.Node.Id)
@@ -55,6 +55,17 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 		reports = l.getReports(time.Now())
 	}
 	a.pollReports(ctx, reports, ids, nil)
+	state, err := a.refreshState(ctx, state, reports)
+	if err != nil {
+		return nil, err
+	}
+	var addedIDs []uint32
+	for _, record := range listMembers(state) {
+		if !slices.Contains(ids, record.Node.Id) {
+			addedIDs = append(addedIDs, record.Node.Id)
+		}
+	}
+	a.pollReports(ctx, reports, addedIDs, nil)
 	response := buildStatus(state, reports, request.AllShards)
 	if state.GetIsUnconfirmed() {
 		response.Problems = append(response.Problems, wire.UnconfirmedMetadataNotice)
@@ -71,7 +82,7 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 		}
 		standby.LagMs, standby.IsLagUnknown = max(standby.LagMs, uint64(lag.Milliseconds())), standby.IsLagUnknown || isUnknown
 	}
-	return response
+	return response, nil
 }
 
 func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
