@@ -1,7 +1,7 @@
 // Code generated from clients/typescript by npm run bundle. DO NOT EDIT.
 var se={invalid_argument:400,unauthenticated:401,permission_denied:403,not_found:404,write_loop:409,resnapshot:410,condition_failed:412,too_large:413,overloaded:429,
 slow_subscriber:429,internal:500,unavailable:503,outcome_unknown:504,disk_full:507},_e=["unavailable","overloaded","outcome_unknown","slow_subscriber","internal"],
-_=n=>_e.includes(n),c=class extends Error{constructor(t,r,o){super(r,o);this.code=t}code;name="RootdiffError"},y=class extends c{constructor(t,r,o,s){super("una\
+v=n=>_e.includes(n),c=class extends Error{constructor(t,r,o){super(r,o);this.code=t}code;name="RootdiffError"},y=class extends c{constructor(t,r,o,s){super("una\
 vailable",`${t}: ${o}`,s);this.endpoint=t;this.problem=r}endpoint;problem};var Ee="[\\xc2-\\xdf][\\x80-\\xbf]|(?:\\xe0[\\xa0-\\xbf]|[\\xe1-\\xec\\xee\\xef][\\x80-\\xbf]|\\xed[\\x80-\\x9f])[\\x80-\\xbf]|(?:\\xf0[\\x90-\\xbf]|[\\xf1-\\xf3][\\x80-\\xbf]|\\xf4[\\x80\
 -\\x8f])[\\x80-\\xbf]{2}",ke=new RegExp(`${Ee}|[\\x80-\\xff]`,"g"),j=56320,ie=8192;function K(n){let e=typeof n=="string"?ue(n):n,t="";for(let r=0;r<e.length;r+=
 ie)t+=Reflect.apply(String.fromCharCode,null,e.subarray(r,r+ie));return t}var ae=n=>n.replace(ke,e=>e.length===1?String.fromCharCode(j+e.charCodeAt(0)):decodeURIComponent(
@@ -38,9 +38,9 @@ if(u)throw new TypeError(`${s} contains the character U+${u.padStart(4,"0")}, ex
 "endpoints is empty, expected at least one URL");return n.map(s=>new X(Ce(s,!!e),o,r))}var b=class n{constructor(e){this.endpoints=e;this.index=Math.floor(Math.
 random()*e.length)}endpoints;index;attemptTimeoutMs=T;get url(){return this.endpoints[this.index].url}clone(){return Object.assign(new n(this.endpoints),this)}selectNext(){
 this.index=(this.index+1)%this.endpoints.length}async attemptRequest(e,t,r=0){let[o,s,a]=[this.index,Math.min(Math.max(this.attemptTimeoutMs,r),t),performance.now()];
-try{let i=await e(this.endpoints[o],s);return this.attemptTimeoutMs=Math.max(3*(performance.now()-a),T),i}catch(i){throw i instanceof c&&_(i.code)&&o===this.index&&
+try{let i=await e(this.endpoints[o],s);return this.attemptTimeoutMs=Math.max(3*(performance.now()-a),T),i}catch(i){throw i instanceof c&&v(i.code)&&o===this.index&&
 this.selectNext(),i instanceof y&&i.problem==="timeout"&&(this.attemptTimeoutMs=Math.max(2*s,T)),i}}async retryRequest(e,t){for(let r=1,o=performance.now()+t;;r++){
-let s=P(r);try{return await this.attemptRequest(e,Math.max(o-performance.now(),le))}catch(a){if(!(a instanceof c&&_(a.code))||performance.now()+s>=o)throw a}await C(
+let s=P(r);try{return await this.attemptRequest(e,Math.max(o-performance.now(),le))}catch(a){if(!(a instanceof c&&v(a.code))||performance.now()+s>=o)throw a}await C(
 s)}}};var Ae=500,z=1e3,Me=4,D=class{constructor(e,t){this.identity=t;this.route=new b(e),this.keepAlives=this.sendKeepAlives()}identity;appliedCursors=new Map;route;lifetime=new AbortController;keepAlives;createSender(e,t){
 let r=`${this.identity}&${w({cursor:e.join(),is_leaving:t})}`;return(o,s)=>o.requestJSON("/v1/confirm",void 0,{body:r,timeoutMs:s})}async sendKeepAlives(){let e=new Set;
 for(let t=1;!this.lifetime.signal.aborted;t++){let r=t%Me===0?new Set(this.appliedCursors.values()):e,o=Ae;try{await this.route.attemptRequest(this.createSender(
@@ -55,32 +55,33 @@ storeCursors:r,fencedSink:o,loadCursors:s}=n;if(!e&&(t||r))throw new TypeError("
 c?n.message:n);async function me(n){try{await n()}catch(e){return{error:e}}}var q=class{constructor(e,t,r,o){this.endpoints=e;this.timeoutMs=t;this.handler=r;this.
 options=o;$e(o);let{group:s,partition:a}=o;this.route=new b(e),this.onError=o.onError??Be,this.identity=w({prefix:o.prefixes,group:s,member:s?o.member||W():void 0,
 run_id:s?W():void 0}),this.form=`${this.identity}&${w({shards:o.shards,partition_index:a?.index,partition_count:a?.count,keys_only:o.keysOnly,old_values:o.oldValues,
-allow_resnapshot:o.allowResnapshot,consumer_name:o.consumerName,store_cursors:o.storeCursors,fenced_sink:o.fencedSink,keep_alive:!!s,wait:Oe})}`}endpoints;timeoutMs;handler;options;route;identity;form;onError;membership;cursors=new Map;areCursorsOutdated=!1;continuation;assignedShards;hasJoined=!1;hasCaughtUp=!1;staleShards=[];heartbeatAt={
+allow_resnapshot:o.allowResnapshot,consumer_name:o.consumerName,store_cursors:o.storeCursors,fenced_sink:o.fencedSink,keep_alive:!!s,wait:Oe})}`}endpoints;timeoutMs;handler;options;route;identity;form;onError;membership;cursors=new Map;areCursorsOutdated=!1;continuation;assignedShards;mayHaveJoined=!1;hasCaughtUp=!1;staleShards=[];heartbeatAt={
 monotonic:-1/0,wall:-1/0};progressAt=performance.now();staleNodeDelayMs=fe;isStopped(){return this.options.signal?.aborted??!1}async run(){let e=!0;await this.loadCursors(),
 this.options.group&&(this.membership=new D(this.endpoints,this.identity));try{await this.runPolls()}catch(t){throw e=!(t instanceof c&&t.code==="condition_faile\
-d"),t}finally{await this.membership?.stopKeepAlives(),e&&this.hasJoined&&await this.leaveGroup(this.membership)}}async leaveGroup(e){let[t,r]=this.options.storeCursors?
-[this.cursors,this.timeoutMs]:[e.appliedCursors,z];await e.leaveGroup(t.values(),r).catch(({code:o,message:s})=>this.onError(new c(o,`leave the group: ${s}`)))}async loadCursors(){
-this.options.loadCursors&&(this.cursors=new Map([...await this.options.loadCursors()].filter(([,e])=>e).map(([e,t])=>[Number(e),t]))),this.areCursorsOutdated=!1}async runPolls(){
-let[e,t]=[0,!1];for(;!this.isStopped();){let r=this.areCursorsOutdated?await me(()=>this.loadCursors()):void 0;if(r){await this.handleFailure(r.error,++e);continue}
-let o={monotonic:performance.now(),wall:Date.now()},s;try{s=await this.sendPoll()}catch(i){if(this.isStopped())return;if(!(i instanceof c))throw i;let d=this.continuation!==
-void 0;if(this.endSession(),_(i.code))await this.handleFailure(i,++e);else if(this.options.group&&["resnapshot","condition_failed"].includes(i.code)&&!t)t=!0;else if(!(d&&
-i.code==="not_found"))throw i;continue}t=!1;let a=await this.applyResponse(s);if(this.isStopped())return;if(a){this.endSession(),this.areCursorsOutdated=!0,await this.
+d"),t}finally{await this.membership?.stopKeepAlives(),e&&this.mayHaveJoined&&await this.leaveGroup(this.membership)}}async leaveGroup(e){let[t,r]=this.options.storeCursors?
+[this.cursors,this.timeoutMs]:[e.appliedCursors,z];await e.leaveGroup(t.values(),r).catch(({code:o,message:s})=>{o!=="not_found"&&this.onError(new c(o,`leave th\
+e group: ${s}`))})}async loadCursors(){this.options.loadCursors&&(this.cursors=new Map([...await this.options.loadCursors()].filter(([,e])=>e).map(([e,t])=>[Number(
+e),t]))),this.areCursorsOutdated=!1}async runPolls(){let[e,t]=[0,!1];for(;!this.isStopped();){let r=this.areCursorsOutdated?await me(()=>this.loadCursors()):void 0;
+if(r){await this.handleFailure(r.error,++e);continue}let o={monotonic:performance.now(),wall:Date.now()},s;try{s=await this.sendPoll()}catch(i){if(this.mayHaveJoined||=
+!(i instanceof c)||v(i.code)||this.isStopped(),this.isStopped())return;if(!(i instanceof c))throw i;let d=this.continuation!==void 0;if(this.endSession(),v(i.code))
+await this.handleFailure(i,++e);else if(this.options.group&&["resnapshot","condition_failed"].includes(i.code)&&!t)t=!0;else if(!(d&&i.code==="not_found"))throw i;
+continue}[this.mayHaveJoined,t]=[!0,!1];let a=await this.applyResponse(s);if(this.isStopped())return;if(a){this.endSession(),this.areCursorsOutdated=!0,await this.
 handleFailure(a.error,++e);continue}(s.batches.length>0||s.caught_up)&&(e=0),this.updateStatus(s,o)}}sendPoll(){let e=`${this.form}&${w(this.continuation===void 0?
 {cursor:[...this.cursors.values()].join()}:{continuation:this.continuation})}`,{signal:t}=this.options;return this.route.attemptRequest((r,o)=>r.requestJSON("/v\
 1/poll","batches",{body:e,timeoutMs:o,signal:t}),Te)}endSession(){[this.continuation,this.hasCaughtUp,this.areCursorsOutdated]=[void 0,!1,!!this.options.group]}async handleFailure(e,t){
 this.onError(e),this.options.onStatus?.({isCurrent:!1,staleShards:this.staleShards,endpoint:this.route.url,error:e}),await C(P(t),this.options.signal),this.progressAt=
-performance.now()}async applyResponse({batches:e,continuation:t,assignment:r}){let{storeCursors:o,loadCursors:s}=this.options;this.continuation=t,this.hasJoined||=
-r!==void 0,o&&this.cursors.clear();let a=e.map(({shard:d})=>d),i=new Set(this.assignedShards);r&&a.some(d=>!i.has(d))&&await this.assignShards([...new Set([...r.
-shards,...a])].sort((d,u)=>d-u));for(let d of e){d.snapshot_begin&&(this.hasCaughtUp=!1);for(let u=1;;u++){if(this.isStopped())return;let l=await me(()=>this.handler(
-qe(d)));if(!l)break;if(s||this.isStopped())return l;await this.handleFailure(l.error,u)}this.cursors.set(d.shard,d.cursor),o||this.membership?.appliedCursors.set(
-d.shard,d.cursor)}r&&r.shards.join()!==this.assignedShards?.join()&&await this.assignShards(r.shards)}async assignShards(e){if([this.assignedShards,this.hasCaughtUp]=
-[e,!1],!this.options.storeCursors)for(let t of this.cursors.keys())e.includes(t)||this.cursors.delete(t);await this.options.onAssign?.([...e])}updateStatus({batches:e,
-caught_up:t,heartbeat:r},o){this.hasCaughtUp||=t,r&&([this.staleShards,this.heartbeatAt]=[r.stale_shards,o]),r?.warning&&this.onError(new c("unavailable",r.warning));
-let{staleShards:s,heartbeatAt:a,hasCaughtUp:i}=this;this.options.onStatus?.({get isCurrent(){return i&&s.length===0&&Math.max(performance.now()-a.monotonic,Date.
-now()-a.wall)<Pe},staleShards:s,endpoint:this.route.url,error:void 0});let d=performance.now();e.length>0||r&&2*s.length<=this.countShards()?[this.progressAt,this.
-staleNodeDelayMs]=[d,fe]:d-this.progressAt>=this.staleNodeDelayMs&&this.endpoints.length>1&&([this.progressAt,this.staleNodeDelayMs]=[d,Math.min(2*this.staleNodeDelayMs,
-We)],this.route.selectNext(),this.endSession())}countShards(){let{shards:e,partition:{index:t,count:r}={index:0,count:1}}=this.options;return this.assignedShards?
-this.assignedShards.length:e?.length?new Set(e).size:[...this.cursors.keys()].filter(o=>o%Math.max(r,1)===t).length}};var $=class{maxByteCount=1/0;recordTimeout(e){e>32e3&&(this.maxByteCount=Math.max(e/8,32e3))}recordFastResponse(e){this.maxByteCount=Math.max(this.maxByteCount,
+performance.now()}async applyResponse({batches:e,continuation:t,assignment:r}){let{storeCursors:o,loadCursors:s}=this.options;this.continuation=t,o&&this.cursors.
+clear();let a=e.map(({shard:d})=>d),i=new Set(this.assignedShards);r&&a.some(d=>!i.has(d))&&await this.assignShards([...new Set([...r.shards,...a])].sort((d,u)=>d-
+u));for(let d of e){d.snapshot_begin&&(this.hasCaughtUp=!1);for(let u=1;;u++){if(this.isStopped())return;let l=await me(()=>this.handler(qe(d)));if(!l)break;if(s||
+this.isStopped())return l;await this.handleFailure(l.error,u)}this.cursors.set(d.shard,d.cursor),o||this.membership?.appliedCursors.set(d.shard,d.cursor)}r&&r.shards.
+join()!==this.assignedShards?.join()&&await this.assignShards(r.shards)}async assignShards(e){if([this.assignedShards,this.hasCaughtUp]=[e,!1],!this.options.storeCursors)
+for(let t of this.cursors.keys())e.includes(t)||this.cursors.delete(t);await this.options.onAssign?.([...e])}updateStatus({batches:e,caught_up:t,heartbeat:r},o){
+this.hasCaughtUp||=t,r&&([this.staleShards,this.heartbeatAt]=[r.stale_shards,o]),r?.warning&&this.onError(new c("unavailable",r.warning));let{staleShards:s,heartbeatAt:a,
+hasCaughtUp:i}=this;this.options.onStatus?.({get isCurrent(){return i&&s.length===0&&Math.max(performance.now()-a.monotonic,Date.now()-a.wall)<Pe},staleShards:s,
+endpoint:this.route.url,error:void 0});let d=performance.now();e.length>0||r&&2*s.length<=this.countShards()?[this.progressAt,this.staleNodeDelayMs]=[d,fe]:d-this.
+progressAt>=this.staleNodeDelayMs&&this.endpoints.length>1&&([this.progressAt,this.staleNodeDelayMs]=[d,Math.min(2*this.staleNodeDelayMs,We)],this.route.selectNext(),
+this.endSession())}countShards(){let{shards:e,partition:{index:t,count:r}={index:0,count:1}}=this.options;return this.assignedShards?this.assignedShards.length:
+e?.length?new Set(e).size:[...this.cursors.keys()].filter(o=>o%Math.max(r,1)===t).length}};var $=class{maxByteCount=1/0;recordTimeout(e){e>32e3&&(this.maxByteCount=Math.max(e/8,32e3))}recordFastResponse(e){this.maxByteCount=Math.max(this.maxByteCount,
 2*e)}};var Ne=1e4,Ie=25e5,ye=3,be=new TextEncoder,[ge,we]=['{"writes":[',"]}"].map(n=>be.encode(n));function B(){let n;return{promise:new Promise(e=>n=e),resolve:n}}var N=class{constructor(e){
 this.backPressure=e}backPressure;outcomes=[];keyHashes=[];pendingHashes=new Set;deadline=0;hasLeftLane=!1;leftLane=B();done=B();progress=B();keyPrefix=W();characterCount=0;data=new Uint8Array(
 0);offsets=[0];get writeCount(){return this.offsets.length-1}hasRoom(e){return this.writeCount<Ne&&this.characterCount+e.length<=Ie}addWrite(e,t,r){let o=t?`{${e}\
@@ -94,7 +95,7 @@ s.reduce((d,u)=>d+u.length,ge.length+we.length-1)),i=0;for(let d of[ge,...s])a.s
  operations");return e}var M=n=>JSON.stringify(n)??"null";function Ue(n,e){switch(n){case"kind":return e==="put"?'"kind":"put"':`"kind":${M(e)}`;case"key":case"\
 value":return A(n,e);case"operations":return`"operations":[${e.map(t=>`{${G(t)}}`).join()}]`;case"ifAbsent":return e===!1?"":`"if_absent":${M(e)}`;case"ifPresen\
 t":return e===!1?"":`"if_present":${M(e)}`;case"ifValueHash":return`"if_value_hash":${M(e)}`;case"idempotencyKey":return`"idempotency_key":${M(e)}`;case"depth":
-return`"depth":${M(e)}`}throw new TypeError(`option ${n} is unknown, expected one of ifAbsent, ifPresent, ifValueHash, idempotencyKey, depth`)}var Q=4,Le=64,[Re,He]=[2e3,1e4],U=3e5,je=["condition_failed","invalid_argument","too_large","write_loop"],Ke={code:"unavailable",message:"the write was not sent\
+return`"depth":${M(e)}`}throw new TypeError(`option ${n} is unknown, expected one of ifAbsent, ifPresent, ifValueHash, idempotencyKey, depth`)}var Q=4,Le=64,[ve,He]=[2e3,1e4],U=3e5,je=["condition_failed","invalid_argument","too_large","write_loop"],Ke={code:"unavailable",message:"the write was not sent\
 , since earlier ones have not ended"};function Je(n){let e=typeof n=="string"?n:J(n),t=e.indexOf("{")+1,r=t>0?e.indexOf("}",t):-1,[o,s]=r>t?[t,r]:[0,e.length],a=0;
 for(let i=o;i<s;i++)a=Math.imul(a^e.charCodeAt(i),2654435761);return a>>>2}var I=class{lanes;detached=new Set;buckets=Array.from({length:Q},()=>({}));constructor(e,t){
 this.lanes=Array.from({length:Q},()=>new Z(new b(e),t,this.detached))}submitWrite(e,t){let r=G(e),o=("operations"in e?e.operations[0]:e)?.key??"",s=Je(o),a=(s>>>
@@ -109,15 +110,15 @@ e.leaveLane(),!0)}async attemptWrites(e,t,r,o,s){let[a,i,d]=[`/v1/write-many?wai
 (l,f)=>l.requestJSON(a,"results",{body:i,timeoutMs:f}),s,o+1e3);if(u.length!==t.length)throw new Error(`expected ${t.length} results, actual ${u.length}`);return performance.
 now()-d<o+1e3&&this.sizeLimit.recordFastResponse(i.length),u}catch(u){if(!(u instanceof c))throw u;return u instanceof y&&u.problem==="timeout"&&this.sizeLimit.
 recordTimeout(i.length),{code:u instanceof y&&u.problem!=="unreachable"?"outcome_unknown":u.code,message:u.message}}}async sendRequest(e){let{outcomes:t}=e,r=Array.
-from({length:e.writeCount},(h,m)=>m),o=new Set,s=new Map,a=(h,m)=>{let{code:v,message:S}=s.get(h)??Ke;t[h]=o.delete(h)&&v!=="outcome_unknown"&&(m||!je.includes(
-v))?new c("outcome_unknown",`an earlier attempt may have been applied (last error: ${v}: ${S})`):new c(v,S)},i=[...this.detached].filter(({pendingHashes:h})=>e.
+from({length:e.writeCount},(h,m)=>m),o=new Set,s=new Map,a=(h,m)=>{let{code:x,message:S}=s.get(h)??Ke;t[h]=o.delete(h)&&x!=="outcome_unknown"&&(m||!je.includes(
+x))?new c("outcome_unknown",`an earlier attempt may have been applied (last error: ${x}: ${S})`):new c(x,S)},i=[...this.detached].filter(({pendingHashes:h})=>e.
 keyHashes.some(m=>h.has(m))),d=()=>e.deadline=Math.max(e.deadline,...i.map(({deadline:h})=>h));e.deadline=performance.now()+this.timeoutMs;let u=performance.now()+
-Re,[l,f,p,k]=[this.route,Re,0,ve()];for(;;){o.size===0&&(k=ve());let h=i.reduce((g,{pendingHashes:H})=>g.filter(x=>!H.has(e.keyHashes[x])),r),m=e.takeFittingWrites(
-h,this.sizeLimit.maxByteCount),v=m.length===0?[]:await this.attemptWrites(e,m,l,f,Math.max(d()-performance.now(),100)),S=!Array.isArray(v),F=m.filter((g,H)=>{let x=S?
-v:v[H];return"code"in x?(s.set(g,x),x.code==="outcome_unknown"&&o.add(g),_(x.code)||a(g,S),_(x.code)):(t[g]=x,o.delete(g),!1)});if(F.length<m.length&&([e.deadline,
+ve,[l,f,p,k]=[this.route,ve,0,Re()];for(;;){o.size===0&&(k=Re());let h=i.reduce((g,{pendingHashes:H})=>g.filter(_=>!H.has(e.keyHashes[_])),r),m=e.takeFittingWrites(
+h,this.sizeLimit.maxByteCount),x=m.length===0?[]:await this.attemptWrites(e,m,l,f,Math.max(d()-performance.now(),100)),S=!Array.isArray(x),F=m.filter((g,H)=>{let _=S?
+x:x[H];return"code"in _?(s.set(g,_),_.code==="outcome_unknown"&&o.add(g),v(_.code)||a(g,S),v(_.code)):(t[g]=_,o.delete(g),!1)});if(F.length<m.length&&([e.deadline,
 p]=[performance.now()+this.timeoutMs,0]),(r=r.filter(g=>t[g]===void 0)).length===0)break;e.publishPending(r);let re=m.length<h.length&&F.length===0,oe=F.some(g=>s.
 get(g).code==="overloaded");!S&&!oe&&!re&&performance.now()>=u&&this.detachRequest(e)&&(l=l.clone()),F.length>0&&!S&&(f=Math.min(2*f,He),oe||l.selectNext());let ne=re?
-0:P(++p);if(performance.now()+ne>=d()||(await C(ne),o.size>0&&k()>=U))break}for(let h of r)a(h,!0)}};function ve(){let[n,e]=[performance.now(),Date.now()];return()=>Math.
+0:P(++p);if(performance.now()+ne>=d()||(await C(ne),o.size>0&&k()>=U))break}for(let h of r)a(h,!0)}};function Re(){let[n,e]=[performance.now(),Date.now()];return()=>Math.
 max(performance.now()-n,Date.now()-e)}var Ve=256,Ye=()=>new Promise(n=>typeof setImmediate=="function"?setImmediate(n):n(void 0)),L=class{constructor(e){this.queue=e}queue;unchecked=new Map;writeCount=0;error;put(e,t,r){
 return this.write({kind:"put",key:e,value:t,...r})}delete(e,t){return this.write({kind:"delete",key:e,...t})}async write(e){if(this.error)throw this.error;let t=this.
 queue.submitWrite(e,!0),r=this.unchecked.get(t);r?r.push(t.writeCount-1):(this.unchecked.set(t,[t.writeCount-1]),t.done.promise.then(()=>(this.checkResults(t),this.

@@ -5,7 +5,9 @@ package clients
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,5 +78,28 @@ func TestEveryBatchIsOfAnAssignedShard(t *testing.T) {
 			}
 			require.NoError(t, json.NewEncoder(d.input).Encode(object{"result": nil}))
 		}
+	})
+}
+
+func TestMemberLeavesBeforeItsFirstAssignment(t *testing.T) {
+	t.Parallel()
+	runForEachLanguage(t, func(t *testing.T, l language) {
+		var isPolled, hasLeft atomic.Bool
+		nodeURL := startServer(t, func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == "/v1/poll" {
+				isPolled.Store(true)
+				wait.Sleep(request.Context(), 100*time.Millisecond)
+				fmt.Fprint(response, `{"batches":[],"caught_up":false}`)
+				return
+			}
+			if body, _ := io.ReadAll(request.Body); strings.Contains(string(body), "is_leaving=true") {
+				hasLeft.Store(true)
+			}
+			fmt.Fprint(response, "{}")
+		})
+		member := l.startConsumer(t, []string{nodeURL}, newDatabase(t, false), object{"group": "scripted", "member": "a", "store_cursors": true})
+		waitUntil(t, "the member polls", isPolled.Load)
+		member.stopFollow()
+		require.True(t, hasLeft.Load())
 	})
 }

@@ -122,7 +122,8 @@ export class Follower {
   private areCursorsOutdated = false;
   private continuation: string | undefined;
   private assignedShards: number[] | undefined;
-  private hasJoined = false;
+  /** Any poll that was not refused may have joined the group, whether or not its response has an assignment. */
+  private mayHaveJoined = false;
   private hasCaughtUp = false;
   private staleShards: number[] = [];
   /** When the poll that returned the last heartbeat was sent, by both clocks, since the monotonic one stops during a suspend. */
@@ -160,13 +161,15 @@ export class Follower {
       throw error;
     } finally {
       await this.membership?.stopKeepAlives();
-      if (mayLeave && this.hasJoined) await this.leaveGroup(this.membership!);
+      if (mayLeave && this.mayHaveJoined) await this.leaveGroup(this.membership!);
     }
   }
 
   private async leaveGroup(membership: Membership): Promise<void> {
     const [cursors, timeoutMs] = this.options.storeCursors ? [this.cursors, this.timeoutMs] : [membership.appliedCursors, KEEP_ALIVE_TIMEOUT_MS];
-    await membership.leaveGroup(cursors.values(), timeoutMs).catch(({ code, message }: RootdiffError) => this.onError(new RootdiffError(code, `leave the group: ${message}`)));
+    await membership.leaveGroup(cursors.values(), timeoutMs).catch(({ code, message }: RootdiffError) => {
+      if (code !== "not_found") this.onError(new RootdiffError(code, `leave the group: ${message}`));
+    });
   }
 
   private async loadCursors(): Promise<void> {
@@ -189,6 +192,7 @@ export class Follower {
       try {
         response = await this.sendPoll();
       } catch (refusal) {
+        this.mayHaveJoined ||= !(refusal instanceof RootdiffError) || isTemporary(refusal.code) || this.isStopped();
         if (this.isStopped()) return;
         if (!(refusal instanceof RootdiffError)) throw refusal;
         const wasContinued = this.continuation !== undefined;
@@ -199,7 +203,7 @@ export class Follower {
         else if (!(wasContinued && refusal.code === "not_found")) throw refusal;
         continue;
       }
-      wasRefused = false;
+      [this.mayHaveJoined, wasRefused] = [true, false];
       const handlerFailure = await this.applyResponse(response);
       if (this.isStopped()) return;
       if (handlerFailure) {
@@ -235,7 +239,6 @@ export class Follower {
   private async applyResponse({ batches, continuation, assignment }: PollResponse): Promise<{ error: unknown } | undefined> {
     const { storeCursors, loadCursors } = this.options;
     this.continuation = continuation;
-    this.hasJoined ||= assignment !== undefined;
     if (storeCursors) this.cursors.clear();
     // The assignment holds after the batches, which may be of gained shards and of lost ones.
     const batchShards = batches.map(({ shard }) => shard);

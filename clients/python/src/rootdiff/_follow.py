@@ -197,7 +197,8 @@ class Follower:
         self._are_cursors_outdated = False
         self._continuation: str | None = None
         self._assigned_shards: list[int] | None = None
-        self._has_joined = False
+        # Any poll that was not refused may have joined the group, whether or not its response has an assignment.
+        self._may_have_joined = False
         self._has_caught_up = False
         self._stale_shards: tuple[int, ...] = ()
         # When the poll that returned the last heartbeat was sent, and when the node last delivered anything of use.
@@ -224,7 +225,7 @@ class Follower:
         if self._membership is None:
             return
         self._membership.stop_keep_alives()
-        if not (may_leave and self._has_joined):
+        if not (may_leave and self._may_have_joined):
             return
         try:
             if self._options.store_cursors:
@@ -232,6 +233,8 @@ class Follower:
             else:
                 self._membership.leave_group(self._membership.applied_cursors.values(), _KEEP_ALIVE_TIMEOUT)
         except RootdiffError as error:
+            if error.code == "not_found":
+                return  # The group does not exist.
             with contextlib.suppress(StopFollow):
                 (self._options.on_error or _log_error)(create_error(error.code, f"leave the group: {error.message}"))
 
@@ -254,6 +257,7 @@ class Follower:
                 was_continued = self._continuation is not None
                 self._end_session()
                 if refusal.code in TEMPORARY_CODES:
+                    self._may_have_joined = True
                     failure_count += 1
                     self._handle_failure(refusal, failure_count)
                 elif self._options.group and refusal.code in ("resnapshot", "condition_failed") and not was_refused:
@@ -261,7 +265,7 @@ class Follower:
                 elif not (was_continued and refusal.code == "not_found"):
                     raise
                 continue
-            was_refused = False
+            self._may_have_joined, was_refused = True, False
             if error := self._apply_response(response):
                 self._end_session()
                 self._are_cursors_outdated = True
@@ -300,7 +304,6 @@ class Follower:
         if self._options.store_cursors:
             self._cursors = {}
         shards = response["assignment"]["shards"] if "assignment" in response else None
-        self._has_joined |= shards is not None
         # The assignment holds after the batches, which may be of gained shards and of lost ones.
         batch_shards = {batch["shard"] for batch in response["batches"]}
         if shards is not None and not batch_shards.issubset(self._assigned_shards or ()):
