@@ -4,4 +4,4 @@
 - **Symptom:** The response to a completed upload was cut off. The backup failed, and left an object that made its repetition exit with 2.
 - **Cause:** `writeFile` takes the unknown outcome for a failure, and the cleanup skips a shard that has no checksum.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestInterruptedCompletionResponseLeavesNoFileOfAFailedUpload` in `internal/tools/backup` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** A group that had stopped cleanly received 51 confirmed records again, or exited with 6 if that history had expired.
 - **Cause:** The lease of a member that was killed earlier is never settled, and `group/migration.go` rewinds the cursors to the start of such a lease.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestMigrationKeepsTheCursorThatWasConfirmedLongAfterACrash` in `internal/consumer/group` expects the failure.

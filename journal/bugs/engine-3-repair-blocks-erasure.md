@@ -4,4 +4,4 @@
 - **Symptom:** Both peers kept a deleted value until the repair ended, and the overdue metric was 0.
 - **Cause:** The repair's stream freezes each peer's store. A frozen store deletes no file, but the eraser counts it as erased.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestFrozenStoreErasesAValueOrReportsTheDelay` in `internal/storage/history` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** `verify` and `create --since` exited with 1 for an intact chain at `../backups`.
 - **Cause:** `directory.getURL` calls `filepath.Abs`, which applies `..` to `$PWD` before links are resolved.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestRelativeLocationResolvesBehindASymbolicLink` in `internal/tools/backup` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** 67 s after an outage of 16 s, 3,000 followers received 2% of their changes.
 - **Cause:** From a profile: doorbells of shards without pushes take the CPU, and page reservations fill the budget, so few shards rejoin. No stream is shed.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** None. The bug needs saturated processors, which virtual time does not model, and a test in real time would be intermittent.

@@ -4,4 +4,4 @@
 - **Symptom:** `verify` failed on a link that ended each response after 6 MiB.
 - **Cause:** `readAt` requests the whole range of 8 MiB again, and gives up after five attempts even if each made progress.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestInterruptedDownloadContinuesItsRange` in `internal/tools/backup` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** For `"shard":"0"` it said "is a JSON string, expected a string". For `"kind":"ADD"` it blamed the field `shard`.
 - **Cause:** `jsonlines.go` has one message for all type errors, and decodes a line of an unknown kind as a plain record.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestRefusalOfAnEditedChangeLineNamesTheCause` in `internal/tools/recordfile` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** A token of another prefix used a copy of the undo file. It was denied, yet the import exited with 4.
 - **Cause:** `BeginOperation` checks no prefix, and the applied Begin ends the run of its target.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestUndoOfAnotherPrefixDoesNotEndAnImport` in `internal/simulation` expects the failure.

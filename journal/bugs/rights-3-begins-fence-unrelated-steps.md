@@ -4,4 +4,4 @@
 - **Symptom:** Beside one `del --prefix` per second, an import over 50 Mbit/s exited with 7 after a minute.
 - **Cause:** A shard has one fence index. Every Begin advances it, so each step in transit is refused and uploaded again.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestBeginDoesNotFenceTheStepOfAnUnrelatedOperation` in `internal/replication/operation` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** A token limited to 500 writes/s deleted 100,000 keys of 32 shards in 5 s.
 - **Cause:** `executeWithinRate` charges a selecting step after it has applied, so the concurrent steps of all shards are admitted.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestConcurrentDeletionStepsShareTheWriteRate` in `internal/simulation` expects the failure.

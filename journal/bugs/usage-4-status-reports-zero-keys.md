@@ -4,4 +4,4 @@
 - **Symptom:** A node with every record answered "0 keys, 0 B on disk per copy".
 - **Cause:** `buildGroupStatus` reads both figures from the leader's report, which is absent.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestStatusCountsTheKeysOfALeaderlessShard` in `internal/node/placement` expects the failure.

@@ -4,4 +4,4 @@
 - **Symptom:** A delivery was undone and recorded with another amount. The ledger kept the first one, and listed no rejection.
 - **Cause:** `applyBatch` treats every conflict on the parcel ID as a repetition, and does not compare the rows.
 - **Fix:** Not attempted yet.
-- **Test:** None yet.
+- **Test:** `TestCorrectedDeliveryIsChargedOrRejected` in `examples/billing` expects the failure.
