@@ -14,12 +14,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 )
 
 func TestConcurrentReloadsRepeatAndLoseNothing(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		fake, consumer := startFakeCluster(t, 8), newTestConsumer()
+		// Pages take virtual time, so that some are in flight at a handler error or a reload.
+		fake.runLocked(func() {
+			fake.pageFault = func(node *fakeNode, _ *rootdiffv1.PageRead) *Error {
+				node.responseDelay = 2 * time.Millisecond
+				return nil
+			}
+		})
 		client := fake.newClient(t, Config{})
 		var mutex sync.Mutex
 		random := rand.New(rand.NewPCG(7, 7))

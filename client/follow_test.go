@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -140,6 +141,7 @@ func TestFollowIsExactUnderHandlerAndReadFailures(t *testing.T) {
 						defer isHandling[batch.Shard].Store(false)
 						assert.LessOrEqual(t, int(runningCount.Add(1)), max(concurrency, 1))
 						defer runningCount.Add(-1)
+						time.Sleep(20 * time.Millisecond) // Otherwise calls take no virtual time, and hardly ever overlap.
 						switch callCount.Add(1) % 20 {
 						case 5:
 							return errInjected
@@ -157,6 +159,7 @@ func TestFollowIsExactUnderHandlerAndReadFailures(t *testing.T) {
 					} else {
 						putValue(t, client, key, fmt.Sprint(random.IntN(3)))
 					}
+					time.Sleep(time.Millisecond) // Otherwise all writes fall into one instant.
 				}
 				consumer.waitForContents(t, result, fake.getContents())
 				assert.Positive(t, errorCount.Load())

@@ -156,5 +156,23 @@ func (r *run) stallSubscribers(ctx context.Context) {
 	}
 	if end := loadStart + getExpiryAge(r.history.Retention) + 2*time.Second; end < r.Duration && r.cluster != nil {
 		wait.Sleep(ctx, end-r.getTime())
+		r.awaitFaultFreeTime(ctx, loadStart, end-loadStart)
+	}
+}
+
+// awaitFaultFreeTime waits, for at most recoveryTimeout, until duration has passed since start outside of host stalls.
+// It delays the end of the run by that wait.
+func (r *run) awaitFaultFreeTime(ctx context.Context, start, duration time.Duration) {
+	for deadline := r.getTime() + recoveryTimeout; r.getTime() < deadline; {
+		var remaining time.Duration
+		r.record(func(h *History) {
+			r.updateHostStalls()
+			remaining = duration - h.measureFaultFreeTime(start, r.getTime())
+		})
+		sleepStart := r.getTime()
+		if remaining <= 0 || !wait.Sleep(ctx, max(remaining, pollInterval)) {
+			return
+		}
+		r.Duration += r.getTime() - sleepStart
 	}
 }
