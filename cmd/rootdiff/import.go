@@ -247,6 +247,8 @@ func runImport(ctx context.Context, command *dataCommand, path string, options *
 		return result, fmt.Errorf("%w; import the whole input again", err)
 	case errors.Is(err, errInputModified):
 		return result, fmt.Errorf("%w; %d records of its earlier content are imported", err, result.RecordCount)
+	case options.IsStream && result.HasFollowLines:
+		return result, fmt.Errorf("%w; %d records are imported; each run of follow prints other lines, so import its whole output again", err, result.RecordCount)
 	case options.resume:
 		return result, fmt.Errorf("%w; the lines before %d are imported, run the command again to continue", err, result.NextLine)
 	}

@@ -15,12 +15,17 @@ func TestImportSkipsNoLineWhoseEffectIsGone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBulkShell(t)
-			startLine := fmt.Sprint("--start-line=", s.interruptResumableImport())
+			nextLine := s.interruptResumableImport()
+			startLine := fmt.Sprint("--start-line=", nextLine)
 			s.runCommand(arguments...)
 			s.expectError(exitConditionFailed, "lacks the effect of line 2", "import", "bulk.csv", startLine)
 			s.withStdin(s.readFile("bulk.csv")).expectError(exitConditionFailed, "lacks the effect of line 2", "import", startLine)
 			require.Zero(t, s.countKeys(lastBulkKey))
-			require.Equal(t, 2, s.resumeImport())
+			repeatedLineCount := 1
+			if arguments[0] == "undo" {
+				repeatedLineCount = nextLine - 2
+			}
+			require.Equal(t, nextLine-repeatedLineCount, s.resumeImport())
 		})
 	}
 }
@@ -29,9 +34,9 @@ func TestImportReturnsToALineWhoseEarlierValueIsRestored(t *testing.T) {
 	s := newBulkShell(t)
 	s.runCommand("put", "bulk/000", "earlier")
 	s.runCommand("import", s.writeFile("first.csv", "key,value\nbulk/000,imported\n"), "--undo-file=first")
-	s.interruptResumableImport()
+	nextLine := s.interruptResumableImport()
 	require.Equal(t, 1, s.runUndo("first"))
-	require.Equal(t, 2, s.resumeImport())
+	require.Equal(t, nextLine-1, s.resumeImport())
 	require.Equal(t, "imported\n", s.runCommand("get", "bulk/000"))
 }
 

@@ -40,8 +40,9 @@ type ImportOptions struct {
 	OnProgress func(ImportResult) error
 
 	// firstImportedLine, unless 0, is the first of the lines before StartLine that an earlier run is known to have written.
-	firstImportedLine      int64
-	areSkippedLinesChecked bool
+	firstImportedLine int64
+	// repeatedLines, unless nil, has by key hash the lines before StartLine to write again. The others are not checked.
+	repeatedLines map[uint64]int64
 }
 
 func (o *ImportOptions) reportNotice(format string, arguments ...any) {
@@ -61,6 +62,8 @@ type ImportResult struct {
 	DeleteCount int64 `json:"delete_count,omitempty"`
 	// NextLine is the StartLine with which to resume.
 	NextLine int64 `json:"next_line"`
+	// HasFollowLines is true if the input is output of follow, whose line numbers differ in each run.
+	HasFollowLines bool `json:"-"`
 }
 
 // writeGroup tracks consecutive records.
@@ -117,7 +120,7 @@ func Import(parent context.Context, store *client.Client, run *client.OperationR
 			result.DeleteCount += group.deleteCount
 			result.SkippedCount += group.skippedCount.Load()
 			result.ReplacedCount += group.replacedCount.Load()
-			result.NextLine = group.lastLine + 1
+			result.NextLine = max(result.NextLine, group.lastLine+1)
 			if options.OnProgress != nil {
 				if err := options.OnProgress(result); err != nil {
 					cancel(err)
@@ -139,7 +142,9 @@ func Import(parent context.Context, store *client.Client, run *client.OperationR
 		snapshotTarget = store
 	}
 	skipped := newSkipChecker(store, &options)
-	err = ReadWrites(ctx, snapshotTarget, input, &options, func(entries []recordfile.Entry) error {
+	var hasFollowLines bool
+	err = readWrites(ctx, snapshotTarget, input, &options, skipped, func(entries []recordfile.Entry) error {
+		hasFollowLines = hasFollowLines || len(entries) > 0 && entries[0].Shard != nil
 		entries, err := skipped.takeSkippedEntries(ctx, entries)
 		writer.mutex.Lock()
 		defer writer.mutex.Unlock()
@@ -151,8 +156,12 @@ func Import(parent context.Context, store *client.Client, run *client.OperationR
 	if err == nil {
 		err = skipped.judgeMismatches(ctx) // No line may have followed the skipped ones.
 	}
+	if err == nil {
+		err = skipped.checkMissingLines()
+	}
 	close(readDone)
 	collector.Wait()
+	result.HasFollowLines = hasFollowLines
 	return result, markPartialFailure(parent, cmp.Or(context.Cause(ctx), err), writer.mayHaveWritten.Load())
 }
 

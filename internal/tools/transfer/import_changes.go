@@ -5,13 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/recordfile"
 	"github.com/fourwinds-freight/rootdiff/tree"
 )
+
+// laterLinesTimeout bounds the total time that an import waits on a pipe, which may never end, for lines that would cancel a refusal.
+const laterLinesTimeout = 10 * time.Second
 
 // ErrInexactCopy is wrapped by the refusal of output of diff or follow. No --start-line cures it.
 var ErrInexactCopy = errors.New("the result would not be an exact copy")
@@ -39,7 +45,6 @@ type changeStream struct {
 // changeChecker refuses the output of diff and follow that gives a wrong copy if its lines apply in order.
 // It sees every line, also those before ImportOptions.StartLine.
 type changeChecker struct {
-	options *ImportOptions
 	// target is nil if snapshots are not compared with the cluster.
 	target          *targetKeys
 	streams         map[streamID]*changeStream
@@ -92,7 +97,7 @@ func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.E
 	id := streamID{cursor.Shard, fmt.Sprintf("%q", cursor.Prefixes)}
 	stream, hasPrevious := c.streams[id], line.PreviousCursor != nil && *line.PreviousCursor != ""
 	switch {
-	case line.BeginsSnapshot && (stream != nil || hasPrevious):
+	case line.BeginsSnapshot && (hasPrevious || c.hasOverlappingStream(&cursor)):
 		return newInexactCopyError(entry.Line, "a new snapshot of shard %d replaces its earlier keys, but does not say which of them to delete; "+
 			"import a whole snapshot into an empty prefix", cursor.Shard)
 	case stream != nil && hasPrevious && !stream.isContinuedAt(*line.PreviousCursor, isDiff):
@@ -109,9 +114,29 @@ func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.E
 		}
 	}
 	stream.removeFromSurplus(c.batchHashes)
-	// An earlier run of the same input may have written the keys of later lines. A pipe that never ends cannot wait for those.
-	if c.options.IsStream && entry.Line >= c.options.StartLine && !cursor.InSnapshot {
-		return stream.checkSurplus()
+	return nil
+}
+
+// hasOverlappingStream reports whether earlier lines may have named a key in the shard and the filter of cursor.
+func (c *changeChecker) hasOverlappingStream(cursor *client.CursorInfo) bool {
+	hasPrefixUnder := func(outer, inner *client.CursorInfo) bool {
+		return outer.ArePrefixesHashed || len(outer.Prefixes) == 0 ||
+			slices.ContainsFunc(inner.Prefixes, func(prefix []byte) bool { return keyspace.MatchesKey(outer.Prefixes, prefix) })
+	}
+	for id, stream := range c.streams {
+		if id.shard == cursor.Shard && (hasPrefixUnder(&stream.cursor, cursor) || hasPrefixUnder(cursor, &stream.cursor)) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkCompleteSnapshots refuses the surplus of a complete snapshot. Later lines may still name it, if an earlier run has written them.
+func (c *changeChecker) checkCompleteSnapshots() error {
+	for _, stream := range c.streams {
+		if stream.surplus != nil && !stream.cursor.InSnapshot {
+			return fmt.Errorf("%w; if later lines add those keys, import the input as a file", stream.checkSurplus())
+		}
 	}
 	return nil
 }
@@ -169,11 +194,25 @@ func (c *changeChecker) checkEnd() error {
 // ReadWrites is recordfile.Read for the puts and deletes of an import. Unless store is nil, it also refuses a snapshot that
 // lacks a key which store has.
 func ReadWrites(ctx context.Context, store *client.Client, input io.Reader, options *ImportOptions, handle func([]recordfile.Entry) error) error {
-	checker := changeChecker{options: options, streams: map[streamID]*changeStream{}, highestVersions: map[uint32]uint64{}}
+	return readWrites(ctx, store, input, options, newSkipChecker(store, options), handle)
+}
+
+// readWrites is ReadWrites for a handle that calls skipped.
+func readWrites(ctx context.Context, store *client.Client, input io.Reader, options *ImportOptions, skipped *skipChecker,
+	handle func([]recordfile.Entry) error) error {
+	checker := changeChecker{streams: map[streamID]*changeStream{}, highestVersions: map[uint32]uint64{}}
 	if store != nil && !options.IfAbsent {
 		checker.target = &targetKeys{store: store, onNotice: options.reportNotice, scans: map[string]map[uint32][]uint64{}}
 	}
-	err := recordfile.Read(ctx, input, options.Options, func(entries []recordfile.Entry) error {
+	checkPendingRefusal := func() error {
+		if !options.IsStream {
+			return nil
+		} else if len(skipped.deferredEntries) > 0 {
+			return skipped.checkMissingLines()
+		}
+		return checker.checkCompleteSnapshots()
+	}
+	err := readUntilRefused(ctx, input, options.Options, checkPendingRefusal, func(entries []recordfile.Entry) error {
 		var refusal error
 		writes := entries[:0]
 		for index := 0; index < len(entries) && refusal == nil; index++ {
@@ -196,4 +235,35 @@ func ReadWrites(ctx context.Context, store *client.Client, input io.Reader, opti
 		return err
 	}
 	return checker.checkEnd()
+}
+
+// readUntilRefused is recordfile.Read. It calls checkPendingRefusal after each handle, and returns that error once it has waited
+// for input for a total of laterLinesTimeout without a nil result in between. The time in handle does not count.
+func readUntilRefused(parent context.Context, input io.Reader, options recordfile.Options, checkPendingRefusal func() error,
+	handle func([]recordfile.Entry) error) error {
+	ctx, cancel := context.WithCancelCause(parent)
+	defer cancel(nil)
+	var timer *time.Timer // nil unless a refusal is pending.
+	var deadline time.Time
+	err := recordfile.Read(ctx, input, options, func(entries []recordfile.Entry) error {
+		remaining := laterLinesTimeout
+		if timer != nil {
+			timer.Stop()
+			timer, remaining = nil, time.Until(deadline)
+		}
+		if err := handle(entries); err != nil {
+			return err
+		}
+		if refusal := checkPendingRefusal(); refusal != nil {
+			timer, deadline = time.AfterFunc(remaining, func() { cancel(refusal) }), time.Now().Add(remaining)
+		}
+		return nil
+	})
+	if timer != nil {
+		timer.Stop()
+	}
+	if errors.Is(err, context.Canceled) && parent.Err() == nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }

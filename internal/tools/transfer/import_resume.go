@@ -97,7 +97,7 @@ type ResumedFile struct {
 
 // ResumeImport is Import for a run of the operation id, and needs options.OnNotice. It records its progress next to input.
 // It continues where an earlier call stopped, unless RemoveImportState was called, an undo has reverted a key of an earlier call,
-// or a shard was recovered. If the cluster lacks the effect of an earlier line for another reason, it continues at that line.
+// or a shard was recovered. If the cluster lacks the effect of an earlier line for another reason, it also writes that line again.
 func ResumeImport(ctx context.Context, store *client.Client, run *client.OperationRun, id client.OperationID, input ResumedFile,
 	options ImportOptions) (ImportResult, error) {
 	topology, err := store.GetTopology(ctx)
@@ -136,10 +136,14 @@ func ResumeImport(ctx context.Context, store *client.Client, run *client.Operati
 		options.firstImportedLine = 0
 	}
 	result, err := Import(ctx, store, run, input.NewReader(), options)
-	if restartLine := options.findRestartLine(err); restartLine > 0 {
-		options.reportNotice("returning to line %d: %v", restartLine, err)
-		options.StartLine, options.areSkippedLinesChecked = restartLine, true
-		if err := saveProgress(restartLine); err != nil {
+	if missing, isMissing := errors.AsType[*MissingLineError](err); isMissing && options.firstImportedLine > 0 && missing.Line >= options.firstImportedLine {
+		options.reportNotice("writing earlier lines again, because %v", err)
+		options.repeatedLines = missing.missingLines
+		result, err = Import(ctx, store, run, input.NewReader(), options)
+	} else if errors.Is(err, errUnreadableSkippedLines) {
+		options.reportNotice("returning to line %d: %v", options.firstImportedLine, err)
+		options.StartLine, options.repeatedLines = options.firstImportedLine, map[uint64]int64{}
+		if err := saveProgress(options.StartLine); err != nil {
 			return ImportResult{}, err
 		}
 		result, err = Import(ctx, store, run, input.NewReader(), options)
@@ -148,19 +152,6 @@ func ResumeImport(ctx context.Context, store *client.Client, run *client.Operati
 		return result, errors.Join(err, saveProgress(result.NextLine))
 	}
 	return result, nil
-}
-
-// findRestartLine returns the line from which a resumed import must write after its check of the skipped lines has ended with err, or 0.
-func (o *ImportOptions) findRestartLine(err error) int64 {
-	missing, isMissing := errors.AsType[*MissingLineError](err)
-	switch {
-	case o.firstImportedLine == 0:
-	case isMissing && missing.Line >= o.firstImportedLine:
-		return missing.Line
-	case errors.Is(err, errUnreadableSkippedLines):
-		return o.firstImportedLine
-	}
-	return 0
 }
 
 // RemoveImportState makes the next ResumeImport of the file at path start over. It removes only a state file.

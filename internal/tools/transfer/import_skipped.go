@@ -20,6 +20,8 @@ const (
 	// maxMismatchBytes bounds the lines that wait for a later line with the same key. Beyond it they are judged without that.
 	maxMismatchBytes      = 64 << 20
 	mismatchOverheadBytes = 128
+	// maxUnacknowledgedGroups exceeds the groups that an interrupted import can have written from its NextLine on.
+	maxUnacknowledgedGroups = maxQueuedGroups + 3
 )
 
 var errUnreadableSkippedLines = errors.New("the skipped lines cannot be compared with the cluster, because the credential lacks the read right")
@@ -28,11 +30,13 @@ var errUnreadableSkippedLines = errors.New("the skipped lines cannot be compared
 // which precedes ImportOptions.StartLine.
 type MissingLineError struct {
 	Line int64
-	Key  string
+	// missingLines is skipChecker.missingLines. Line is the first of them.
+	missingLines map[uint64]int64
 }
 
 func (e *MissingLineError) Error() string {
-	return fmt.Sprintf("the cluster lacks the effect of line %d on key %.100q, as after an undo, a deletion or a recovery", e.Line, e.Key)
+	return fmt.Sprintf("the cluster lacks the effect of line %d (%d lines in total), as after an undo, a deletion or a recovery",
+		e.Line, len(e.missingLines))
 }
 
 // keyState is a key's value hash, or zero if it is absent.
@@ -43,6 +47,8 @@ type mismatch struct {
 	line     int64
 	key      string
 	expected keyState
+	// isPipedChange marks a line that the earlier run may not have read, because each run of follow or diff prints other lines.
+	isPipedChange bool
 }
 
 // skipChecker proves that the cluster still has the effect of the lines before ImportOptions.StartLine. It compares them
@@ -53,17 +59,27 @@ type skipChecker struct {
 	// mismatches is nil if the cluster cannot be read.
 	mismatches    map[string]mismatch
 	mismatchBytes int
+	// missingLines has, by key hash, the last skipped line of each key that lacks its effect, until a later line names the key.
+	missingLines map[uint64]int64
+	// deferredEntries are those from StartLine on, while missingLines is not empty.
+	deferredEntries []recordfile.Entry
+	deferredBytes   int
 }
 
 func newSkipChecker(store *client.Client, options *ImportOptions) *skipChecker {
-	return &skipChecker{store: store, options: options, mismatches: map[string]mismatch{}}
+	return &skipChecker{store: store, options: options, mismatches: map[string]mismatch{}, missingLines: map[uint64]int64{}}
 }
 
-// takeSkippedEntries returns the entries from StartLine on. It returns none before every earlier line has passed.
+// takeSkippedEntries returns the entries to write. It returns none before every line before StartLine has passed.
 func (c *skipChecker) takeSkippedEntries(ctx context.Context, entries []recordfile.Entry) ([]recordfile.Entry, error) {
 	skippedCount, _ := slices.BinarySearchFunc(entries, c.options.StartLine, func(entry recordfile.Entry, line int64) int { return cmp.Compare(entry.Line, line) })
+	if repeatedLines := c.options.repeatedLines; repeatedLines != nil {
+		return slices.DeleteFunc(entries, func(entry recordfile.Entry) bool {
+			return entry.Line < c.options.StartLine && repeatedLines[hashKey(entry.Key)] != entry.Line
+		}), nil
+	}
 	var err error
-	if c.mismatches != nil && skippedCount > 0 && !c.options.areSkippedLinesChecked {
+	if c.mismatches != nil && skippedCount > 0 {
 		err = c.compareEntries(ctx, entries[:skippedCount])
 	}
 	if err == nil && (skippedCount < len(entries) || c.mismatchBytes > maxMismatchBytes) {
@@ -79,7 +95,41 @@ func (c *skipChecker) takeSkippedEntries(ctx context.Context, entries []recordfi
 	if err != nil {
 		return nil, err
 	}
-	return entries[skippedCount:], nil
+	if len(c.missingLines) == 0 {
+		return entries[skippedCount:], nil
+	}
+	return c.deferEntries(entries[skippedCount:])
+}
+
+// deferEntries returns all deferred entries once they name every key of missingLines, whose skipped lines then do not matter.
+// The interrupted import may have applied them already.
+func (c *skipChecker) deferEntries(entries []recordfile.Entry) ([]recordfile.Entry, error) {
+	if c.options.IfAbsent && len(entries) > 0 {
+		return nil, c.checkMissingLines()
+	}
+	for index := range entries {
+		delete(c.missingLines, hashKey(entries[index].Key))
+		c.deferredBytes += len(entries[index].Key) + len(entries[index].Value)
+	}
+	c.deferredEntries = append(c.deferredEntries, entries...)
+	if len(c.missingLines) == 0 {
+		entries, c.deferredEntries = c.deferredEntries, nil
+		return entries, nil
+	} else if len(c.deferredEntries) > maxUnacknowledgedGroups*maxGroupRecords || c.deferredBytes > maxUnacknowledgedGroups*maxGroupBytes {
+		return nil, c.checkMissingLines()
+	}
+	return nil, nil
+}
+
+func (c *skipChecker) checkMissingLines() error {
+	if len(c.missingLines) == 0 {
+		return nil
+	}
+	firstLine := c.options.StartLine
+	for _, line := range c.missingLines {
+		firstLine = min(firstLine, line)
+	}
+	return &MissingLineError{firstLine, c.missingLines}
 }
 
 func (c *skipChecker) compareEntries(ctx context.Context, entries []recordfile.Entry) error {
@@ -97,16 +147,18 @@ func (c *skipChecker) compareEntries(ctx context.Context, entries []recordfile.E
 	})
 	for index := 0; index < len(entries) && err == nil; index++ {
 		entry := &entries[index]
-		if _, found := c.mismatches[string(entry.Key)]; found && c.options.IfAbsent {
+		keyHash := hashKey(entry.Key)
+		if _, found := c.mismatches[string(entry.Key)]; c.options.IfAbsent && (found || c.missingLines[keyHash] > 0) {
 			continue // The first line of the key has won.
 		} else if found {
 			delete(c.mismatches, string(entry.Key))
 			c.mismatchBytes -= len(entry.Key) + mismatchOverheadBytes
 		}
+		delete(c.missingLines, keyHash)
 		if isInEffect[index] {
 			continue
 		}
-		added := mismatch{line: entry.Line, key: string(entry.Key)}
+		added := mismatch{line: entry.Line, key: string(entry.Key), isPipedChange: c.options.IsStream && entry.IsChange}
 		if entry.Kind == recordfile.Put {
 			added.expected = tree.HashValue(entry.Value)
 		}
@@ -115,7 +167,7 @@ func (c *skipChecker) compareEntries(ctx context.Context, entries []recordfile.E
 	return err
 }
 
-// judgeMismatches returns a *MissingLineError for the first line whose effect is missing, or else forgets them all.
+// judgeMismatches moves those whose effect is missing to missingLines, and forgets the others.
 func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 	if len(c.mismatches) == 0 {
 		return nil
@@ -124,8 +176,7 @@ func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sorted := slices.SortedFunc(maps.Values(c.mismatches), func(a, b mismatch) int { return cmp.Compare(a.line, b.line) })
-	for chunk := range slices.Chunk(sorted, maxConcurrentShards) {
+	for chunk := range slices.Chunk(slices.Collect(maps.Values(c.mismatches)), maxConcurrentShards) {
 		isMissing := make([]bool, len(chunk))
 		err := visitConcurrently(ctx, chunk, len(chunk), func(ctx context.Context, index int, line mismatch) (err error) {
 			recoveryGeneration := topology.RecoveryGenerations[keyspace.LocateKey([]byte(line.key), topology.ShardCount)]
@@ -135,8 +186,10 @@ func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if index := slices.Index(isMissing, true); index >= 0 {
-			return &MissingLineError{chunk[index].line, chunk[index].key}
+		for index, line := range chunk {
+			if isMissing[index] {
+				c.missingLines[hashKey([]byte(line.key))] = line.line
+			}
 		}
 	}
 	clear(c.mismatches)
@@ -147,6 +200,9 @@ func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 // isEffectMissing is false if a later write or an expiry has replaced the effect of line, as it could have during an uninterrupted
 // import. A deletion, and a return to a state from before the line, remove the effect.
 func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recoveryGeneration uint64) (bool, error) {
+	if line.isPipedChange {
+		return true, nil
+	}
 	// firstIndexes has the index at which the key first had each state. Index 0 is its absence before the first version.
 	firstIndexes, effectIndex := map[keyState]int{{}: 0}, -1
 	if line.expected == (keyState{}) && recoveryGeneration == 0 {
