@@ -14,3 +14,14 @@ func GetSystemFileSize(path string) (int64, error) {
 	}
 	return int64(status.Size), nil
 }
+
+// isOtherFile reports whether path is known to name another file than handle. It reads no times either.
+func isOtherFile(path string, handle vfs.File) bool {
+	var named, opened unix.Statx_t
+	descriptor := handle.Fd()
+	if descriptor == vfs.InvalidFd || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO, &named) != nil ||
+		unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &opened) != nil {
+		return false
+	}
+	return named.Ino != opened.Ino
+}

@@ -33,6 +33,12 @@ func (log *Log) checkPath(file *logFile, endOffset int64) error {
 
 // confirmFramePath follows the sync of a frame of file. Recovery needs the successor of a sealed file too. It requires syncMutex.
 func (log *Log) confirmFramePath(file *logFile, isSealed bool) error {
+	// A copy can have the size of the file without the frame, which may fit into the padding.
+	if path := log.getPath(file.number, logSuffix); isOtherFile(path, file.handle) {
+		if err := log.replaceFileLocked(file, fmt.Errorf("%w: %s is another file", ErrDamaged, path)); err != nil {
+			return err
+		}
+	}
 	err := log.checkPath(file, log.lastFrame.offset+frameHeaderBytes+int64(log.lastFrame.header.length))
 	if err == nil && !isSealed {
 		return nil
