@@ -37,6 +37,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Restart recovery](restart-recovery.md): restarting on a disk that may be old.
 - [Disk proof](disk-proof.md): the same without witnesses or clocks.
 - [Quorum recovery](quorum-recovery.md): restarting groups whose majority is lost, and fencing the lost disks.
+- [The restore boundary](restore-boundary.md): a restored cluster has no earlier past.
 - [Unconfirmed metadata](unconfirmed-metadata.md): what a recovered metadata group may act on.
 - [A standby site](standby-site.md): learners in a second site, switchover, and consumers that are never ahead.
 - [Independent test of the standby site](site-test.md): the runbooks and faults in each step, on real processes.

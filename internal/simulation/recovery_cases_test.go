@@ -216,10 +216,11 @@ func TestRecoverWhileANodeAndAMemberAreCutOff(t *testing.T) {
 		l.cluster.GetNetwork().Heal()
 		l.replaceLostNodes()
 		// A cluster is healthy without a node that has no replica, and the first call to that node only starts the exchange of fences.
-		time.Sleep(10 * time.Second)
+		time.Sleep(time.Second)
 		for _, node := range l.cluster.WaitUntilHealthy().Nodes {
 			require.True(t, node.IsLive, "node %d", node.Id)
 		}
+		time.Sleep(10 * time.Second)
 	})
 }
 
