@@ -73,6 +73,12 @@ func (g *Gateway) pollBatches(ctx context.Context, request *rootdiffv1.FollowReq
 		defer account.Close()
 		return nil, &rootdiffv1.PollResponse{Assignment: &rootdiffv1.Assignment{Member: generateMemberID(account.FindConnection())}}, nil
 	}
+	// The limit does not apply to a member whose new session replaces a parked one.
+	if request.Group != "" && continuation == "" && !g.parkedPolls.hasSession(key) {
+		if err := g.parkedPolls.admitMember(g.budget.GetLimitBytes()); err != nil {
+			return nil, nil, err
+		}
+	}
 	session := g.parkedPolls.takeSession(key, cursors, continuation)
 	for isNew := session == nil; ; isNew = true {
 		if isNew && continuation != "" {

@@ -88,6 +88,12 @@ func (p *parkedSessions) removeSession(s *pollSession) *pollSession {
 	return s
 }
 
+func (p *parkedSessions) hasSession(key pollKey) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.byKey[key]) > 0
+}
+
 // admitMember refuses a new member while the parked memberships fill their share of the budget.
 func (p *parkedSessions) admitMember(budgetBytes int64) error {
 	p.mutex.Lock()

@@ -78,11 +78,6 @@ type pollSession struct {
 }
 
 func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.FollowRequest, isJSON bool, encode batchEncoder) (*pollSession, error) {
-	if request.Group != "" {
-		if err := g.parkedPolls.admitMember(g.budget.GetLimitBytes()); err != nil {
-			return nil, err
-		}
-	}
 	request = proto.CloneOf(request)
 	sessionContext, cancel, err := auth.DetachContext(ctx)
 	if err != nil {
@@ -143,15 +138,20 @@ func (s *pollSession) isContinuedBy(cursors map[client.Cursor]bool, continuation
 func (s *pollSession) collectResponse(ctx context.Context, arrivedAt, deadline time.Time) (batches []byte, response *rootdiffv1.PollResponse, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isFirst := s.arrivedAt.IsZero()
+	isFirst, wasEvicted := s.arrivedAt.IsZero(), s.isEvicted
 	s.response, s.hasNews, s.isEvicted, s.arrivedAt, s.roundStartedAt = new(rootdiffv1.PollResponse), s.needsCursors, false, arrivedAt, time.Now()
 	if hasStoredCursors(s.request) {
 		clear(s.cursors)
 	}
 	s.wakeFollow()
 	wait.Notify(s.pageWake)
-	if s.isFirstRound = isFirst; isFirst {
-		s.waitUntil(ctx, s.roundStartedAt.Add(firstRoundTimeout), s.haveAllShardsHadBatches)
+	if s.isFirstRound, s.excessBytes = isFirst || wasEvicted, 0; s.isFirstRound {
+		if isFirst {
+			s.waitUntil(ctx, s.roundStartedAt.Add(firstRoundTimeout), s.haveAllShardsHadBatches)
+		} else {
+			// A page that misses this response may be evicted again.
+			s.waitForEmptyBacklog(ctx, s.roundStartedAt.Add(firstRoundTimeout))
+		}
 		s.isFirstRound = false
 		wait.Notify(s.pageWake)
 	}
@@ -214,6 +214,13 @@ func (s *pollSession) waitForCatchUp(ctx context.Context, deadline time.Time) {
 			return
 		}
 		s.waitUntil(ctx, time.Now().Add(min(backlogCheckInterval, time.Until(deadline))), func() bool { return s.hasNews })
+	}
+}
+
+// waitForEmptyBacklog also returns if the response is full, or the poll or the follow has ended.
+func (s *pollSession) waitForEmptyBacklog(ctx context.Context, deadline time.Time) {
+	for !s.isFull() && !s.hasEnded() && ctx.Err() == nil && time.Now().Before(deadline) && !s.checkNoBacklog() {
+		s.waitUntil(ctx, time.Now().Add(min(backlogCheckInterval, time.Until(deadline))), func() bool { return false })
 	}
 }
 
