@@ -73,3 +73,32 @@ func TestRestartedFollowPipeSkipsNoNewValue(t *testing.T) {
 	pipe := target.withStdin(source.readFollowOutput(1))
 	pipe.expectError(exitConditionFailed, "lacks the effect of line", "import", fmt.Sprint("--start-line=", strings.Count(first, "\n")+1))
 }
+
+func TestImportRefusesAGapInFilteredFollowOutput(t *testing.T) {
+	source := newBulkShell(t)
+	target := source.withEmptyCluster(1)
+	source.runCommand("put", "bulk/a", "1")
+	first := source.readFollowOutput(1, "--prefix=bulk/")
+	lines := strings.Split(strings.TrimSpace(first), "\n")
+	lastCursor := source.parseObject(lines[len(lines)-1])["cursor"].(string)
+	source.runCommand("del", "bulk/a")
+	_, laterCursor := source.readDiff("--prefix=bulk/")
+	source.runCommand("put", "bulk/b", "2")
+	writeInput := func(cursor string) string {
+		return target.writeFile("changes.jsonl", first+source.readFollowOutput(1, "--prefix=bulk/", "--cursor="+cursor))
+	}
+	target.expectError(exitUsage, "expected consecutive changes", "import", writeInput(laterCursor))
+	target.runCommand("import", writeInput(lastCursor))
+	require.Equal(t, source.listRoots(), target.listRoots())
+}
+
+func TestImportRefusesFollowOutputThatPrecedesADiff(t *testing.T) {
+	source := newBulkShell(t)
+	source.runCommand("put", "a", "0")
+	_, cursor := source.readDiff()
+	source.runCommand("put", "a", "1")
+	older := source.readFollowOutput(1, "--cursor="+cursor)
+	source.runCommand("put", "a", "2")
+	snapshot, _ := source.readDiff()
+	source.expectError(exitUsage, "expected consecutive changes", "import", source.writeFile("changes.jsonl", snapshot+older))
+}

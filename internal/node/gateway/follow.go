@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -13,6 +14,8 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
+
+const stateCheckInterval = 20 * time.Millisecond
 
 // batchEncoder appends a batch in the protocol of a request.
 type batchEncoder func([]byte, *client.Batch) []byte
@@ -140,6 +143,9 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 		}
 	}
 	meter, keyCharges := bulkMeter{scheduler: g.scheduler}, keyCursorCharges{}
+	// This node may have missed a restore. A group needs the metadata leader in any case, whereas other follows must work without it.
+	for request.FencedSink && g.hasCurrentState != nil && !g.hasCurrentState() && wait.Sleep(ctx, stateCheckInterval) {
+	}
 	ctx = rpc.WithVersionBase(ctx, g.getTopology().GetVersionBase())
 	return g.client.Follow(rpc.WithPageQuota(auth.ForwardQuotaName(ctx), output), options, func(ctx context.Context, batch *client.Batch) error {
 		err := keyCharges.updateCharge(f.account, batch, f.cursorCount)

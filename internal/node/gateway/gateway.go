@@ -27,6 +27,8 @@ type Config struct {
 	Client *client.Client
 	// GetTopology returns the node's own topology, without a request.
 	GetTopology func() *rootdiffv1.Topology
+	// HasCurrentState, unless nil, is false while GetTopology may lack a change that the cluster has acknowledged.
+	HasCurrentState func() bool
 	// GetRateBucket returns the limit of a token, or nil. It and GetFairShare are called only for a token.
 	GetRateBucket func(auth.Principal) *quota.Bucket
 	GetFairShare  func(auth.Principal) *quota.FairShare
@@ -47,9 +49,10 @@ type Gateway struct {
 	traffic   *traffic.Meter
 	logger    *slog.Logger
 	// These are as in Config.
-	getRateBucket func(auth.Principal) *quota.Bucket
-	getFairShare  func(auth.Principal) *quota.FairShare
-	getTopology   func() *rootdiffv1.Topology
+	getRateBucket   func(auth.Principal) *quota.Bucket
+	getFairShare    func(auth.Principal) *quota.FairShare
+	getTopology     func() *rootdiffv1.Topology
+	hasCurrentState func() bool
 	// streamCount is the number of open Watch and Follow streams.
 	streamCount atomic.Int64
 	// memberCount is the number of streams that are in a group. They end with memberLifetime.
@@ -68,7 +71,8 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{client: config.Client, budget: config.Budget, scheduler: config.Scheduler, admission: config.Admission, logger: cmp.Or(config.Logger, slog.Default()),
-		getTopology: config.GetTopology, getRateBucket: config.GetRateBucket, getFairShare: config.GetFairShare, traffic: config.Traffic}
+		getTopology: config.GetTopology, hasCurrentState: config.HasCurrentState,
+		getRateBucket: config.GetRateBucket, getFairShare: config.GetFairShare, traffic: config.Traffic}
 	g.memberLifetime, g.endMembers = context.WithCancelCause(context.Background())
 	return g
 }

@@ -36,8 +36,8 @@ type streamID struct {
 type changeStream struct {
 	cursor     client.CursorInfo
 	cursorLine int64
-	// isDiffOpen is true if that line is of diff, and lacks "done".
-	isDiffOpen bool
+	// isDiff is true if that line is of diff, and isDiffOpen if it also lacks "done".
+	isDiff, isDiffOpen bool
 	// surplus is nil unless the stream began with a snapshot, and the target has keys of it that the input has not named yet.
 	surplus *keySet
 }
@@ -107,7 +107,7 @@ func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.E
 		stream = &changeStream{}
 		c.streams[id] = stream
 	}
-	stream.cursor, stream.cursorLine, stream.isDiffOpen = cursor, entry.Line, isDiff && !line.IsDone
+	stream.cursor, stream.cursorLine, stream.isDiff, stream.isDiffOpen = cursor, entry.Line, isDiff, isDiff && !line.IsDone
 	if line.BeginsSnapshot && c.target != nil {
 		if stream.surplus, err = c.target.readKeys(ctx, &cursor, line.ShardCount); err != nil {
 			return err
@@ -151,8 +151,8 @@ func (s *changeStream) isContinuedAt(previousText string, isDiff bool) bool {
 	if previous.Root == last.Root && previous.TargetRoot == last.TargetRoot && string(previous.LastKey) == string(last.LastKey) {
 		return true
 	}
-	// A group repeats its unconfirmed batches, and a filtered follower prints no batch for a root without changes of its keys.
-	return !isDiff && (len(last.Prefixes) > 0 || previous.Position.Generation <= max(last.Position.Generation, last.TargetPosition.Generation))
+	// A group repeats its unconfirmed batches. Their versions show whether they are older than earlier lines, unless those are of diff.
+	return !isDiff && !s.isDiff && previous.Position.Generation <= max(last.Position.Generation, last.TargetPosition.Generation)
 }
 
 func (s *changeStream) removeFromSurplus(keyHashes []uint64) {
