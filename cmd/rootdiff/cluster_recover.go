@@ -23,9 +23,10 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 		Use:   "recover {--lost-nodes NODE,... | --lost-site SITE | --empty-lost-shards}",
 		Short: "Restart the groups whose majority is gone for good; this can lose acknowledged writes",
 		Long: "Remove nodes that are gone for good, and restart each shard, and the metadata group, that has lost its\n" +
-			"majority from its best surviving replica. Writes that only the lost nodes had are lost, and a consumer that\n" +
-			"has read them gets resnapshot. The lost disks can never join again. If the primary site is lost, the standby site\n" +
-			"takes its role.\n\n" +
+			"majority from its best surviving replica. Writes that only the lost nodes had are lost. So are those that a\n" +
+			"surviving former leader had not committed, from its first conditional write, bulk write or metadata change on.\n" +
+			"A consumer that has read lost writes gets resnapshot. The lost disks can never join again. If the primary site is\n" +
+			"lost, the standby site takes its role.\n\n" +
 			"First stop the lost nodes or cut them off from all clients. The command needs no metadata leader. It is safe to\n" +
 			"repeat after any failure, and exits with code 4 if a group stays unavailable. If it restarts the metadata group,\n" +
 			"tokens and expiry are suspended until \"rootdiff cluster confirm-metadata\".",
@@ -96,7 +97,8 @@ func confirmRecovery(command *cobra.Command, global *globalFlags, request *rootd
 	if len(request.LostNodeIds)+len(plan.LostNodeIds) == 0 {
 		return confirmAction(command, "This cannot be undone: a group that restarts empty loses all its data.")
 	}
-	return confirmAction(command, "This cannot be undone: the disks of nodes %s can never join again, and the writes that only they have are lost.",
+	return confirmAction(command, "This cannot be undone: the disks of nodes %s can never join again, and the writes that only they have are lost. "+
+		"So are those that a surviving former leader had not committed, from its first conditional write, bulk write or metadata change on.",
 		formatNodeIDs(slices.Compact(slices.Sorted(slices.Values(slices.Concat(request.LostNodeIds, plan.LostNodeIds))))...))
 }
 

@@ -55,7 +55,7 @@ func convertInspection(group *multiraft.Inspection) *peerpb.ReplicaInspection {
 		Group: group.Group, Term: group.Term, ReplicaId: uint64(group.Replica), LastTerm: group.LastTerm, LastIndex: group.LastIndex, CommitIndex: group.CommitIndex,
 		AppliedIndex: group.AppliedIndex, Configuration: convertConfiguration(group.Configuration),
 		IsDamaged: group.IsDamaged, IsUnproven: group.IsUnproven, LacksHistory: group.LacksHistory, IsLeader: group.IsLeader, StandbyIndex: group.StandbyIndex,
-		OwnTerm: group.OwnTerm, OwnCommitIndex: group.OwnCommitIndex, MayBeRolledBack: group.MayBeRolledBack,
+		OwnTerm: group.OwnTerm, OwnUsableIndex: group.OwnUsableIndex, MayBeRolledBack: group.MayBeRolledBack,
 	}
 	if !group.ConfirmedAt.IsZero() {
 		// The wall time of ConfirmedAt has any error that the clock had when the process started.

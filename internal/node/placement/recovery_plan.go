@@ -244,11 +244,11 @@ func (s *survey) hasAllStandbyEntries(record *peerpb.PlacementRecord, lastIndex 
 	return len(hasLoss) <= 1 && slices.ContainsFunc(slices.Collect(maps.Keys(hasEntries)), func(site string) bool { return !hasLoss[site] })
 }
 
-// getLastUsableIndex omits the entries of replica that their leader, if that survives, has not committed. A retry may have been refused.
+// getLastUsableIndex omits the entries of replica from the first one whose retry may have been refused, if their leader survives.
 func (s *survey) getLastUsableIndex(group multiraft.GroupID, replica *peerpb.ReplicaInspection) uint64 {
 	for _, other := range s.replicas[group] {
 		if other.OwnTerm != 0 && other.OwnTerm == replica.LastTerm {
-			return min(max(other.OwnCommitIndex, replica.CommitIndex), replica.LastIndex)
+			return min(max(other.OwnUsableIndex, replica.CommitIndex), replica.LastIndex)
 		}
 	}
 	return replica.LastIndex

@@ -16,7 +16,7 @@ func TestRecoveryOmitsEntriesThatTheirSurvivingLeaderHasNotCommitted(t *testing.
 		"a successor may have committed them all": {learnerTerm: 3, learnerCommitIndex: 8, expected: 13},
 	} {
 		plan := planFirstShard(map[uint32]*peerpb.ReplicaInspection{
-			3: {ReplicaId: 3, LastTerm: 2, LastIndex: 12, CommitIndex: 10, OwnTerm: 2, OwnCommitIndex: 10, Configuration: configuration},
+			3: {ReplicaId: 3, LastTerm: 2, LastIndex: 12, CommitIndex: 10, OwnTerm: 2, OwnUsableIndex: 10, Configuration: configuration},
 			4: {ReplicaId: 4, LastTerm: test.learnerTerm, LastIndex: 13, CommitIndex: test.learnerCommitIndex, Configuration: configuration},
 		}, []uint32{1, 2}, 0)
 		require.Equal(t, test.expected, plan.force.LastIndex, name)

@@ -324,6 +324,9 @@ func (n *node) newHostConfig(machines multiraft.MachineFactory, trustsSoleVoter 
 		Health: raftobserver.Health{Monitor: n.health, Transport: n.transport}, Load: raftobserver.Load{Controller: &n.admission},
 		Logger: n.logger, OnFatal: n.handleLogFailure, IsDiskLow: n.isDiskLow, TrustSoleVoter: trustsSoleVoter,
 		IsDiskExhausted: n.isDiskBlocked, GetLocation: n.agent.GetLocation, IsRemote: n.agent.IsRemote,
+		IsRefusable: func(group multiraft.GroupID, data []byte) bool {
+			return group == multiraft.MetadataGroup || shard.IsRefusableEntry(data)
+		},
 	}
 }
 

@@ -332,7 +332,7 @@ type ReplicaInspection struct {
 	Term                  uint64                 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	StandbyIndex          uint64                 `protobuf:"varint,15,opt,name=standby_index,json=standbyIndex,proto3" json:"standby_index,omitempty"`
 	OwnTerm               uint64                 `protobuf:"varint,16,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
-	OwnCommitIndex        uint64                 `protobuf:"varint,17,opt,name=own_commit_index,json=ownCommitIndex,proto3" json:"own_commit_index,omitempty"`
+	OwnUsableIndex        uint64                 `protobuf:"varint,17,opt,name=own_usable_index,json=ownUsableIndex,proto3" json:"own_usable_index,omitempty"`
 	MayBeRolledBack       bool                   `protobuf:"varint,18,opt,name=may_be_rolled_back,json=mayBeRolledBack,proto3" json:"may_be_rolled_back,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -480,9 +480,9 @@ func (x *ReplicaInspection) GetOwnTerm() uint64 {
 	return 0
 }
 
-func (x *ReplicaInspection) GetOwnCommitIndex() uint64 {
+func (x *ReplicaInspection) GetOwnUsableIndex() uint64 {
 	if x != nil {
-		return x.OwnCommitIndex
+		return x.OwnUsableIndex
 	}
 	return 0
 }
@@ -694,7 +694,7 @@ const file_internal_protocol_peerpb_recovery_proto_rawDesc = "" +
 	"\x04term\x18\x0e \x01(\x04R\x04term\x12#\n" +
 	"\rstandby_index\x18\x0f \x01(\x04R\fstandbyIndex\x12\x19\n" +
 	"\bown_term\x18\x10 \x01(\x04R\aownTerm\x12(\n" +
-	"\x10own_commit_index\x18\x11 \x01(\x04R\x0eownCommitIndex\x12+\n" +
+	"\x10own_usable_index\x18\x11 \x01(\x04R\x0eownUsableIndex\x12+\n" +
 	"\x12may_be_rolled_back\x18\x12 \x01(\bR\x0fmayBeRolledBack\"\xa8\x02\n" +
 	"\vForcedGroup\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x17\n" +

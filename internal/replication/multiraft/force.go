@@ -10,6 +10,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/membership"
 	"github.com/fourwinds-freight/rootdiff/internal/replication/multiraft/recovery"
+	"github.com/fourwinds-freight/rootdiff/internal/storage/raftlog"
 )
 
 // A group whose majority is gone for good is forced: one replica installs a snapshot on itself, in which it is the only member.
@@ -17,7 +18,8 @@ import (
 // other replicas find themselves removed, so none keeps an entry that the forced one lacks.
 //
 // The lost leader may have acknowledged any entry beyond the replica's commit index, so those count. But a leader that survives knows
-// that it has acknowledged none after its own. A successor may have refused their retries, so the caller omits them.
+// that it has acknowledged none after its own. A successor may have acknowledged or refused their retries, so the caller omits the
+// entries from the first refusable one on; see Config.IsRefusable.
 //
 // The caller must first ensure that no lost replica ever reaches a survivor again. One log batch changes the configuration, after
 // the machine has flushed. A crash before it leaves the group without a quorum, and the machine ahead of the log.
@@ -51,10 +53,13 @@ type Inspection struct {
 	MayBeRolledBack bool
 	// StandbyIndex is the highest that a leader has reported to this process as stored in two sites, or 0.
 	StandbyIndex uint64
-	// This replica led OwnTerm, and committed none of that term's entries after OwnCommitIndex. Both may be 0.
-	OwnTerm, OwnCommitIndex uint64
+	// This replica led OwnTerm. That term's entries up to OwnUsableIndex are committed, or are not refusable. Both may be 0.
+	OwnTerm, OwnUsableIndex uint64
 	// ConfirmedAt is that of Status.
 	ConfirmedAt time.Time
+
+	// log is nil for a tombstone.
+	log *raftlog.Group
 }
 
 // InspectGroups returns the node's replicas and tombstones, in any order.
@@ -73,7 +78,32 @@ func (h *Host) InspectGroups(ctx context.Context) (inspections []Inspection, _ e
 			return nil, ErrClosed
 		}
 	}
+	for index := range inspections {
+		if inspection := &inspections[index]; inspection.OwnTerm != 0 && inspection.OwnTerm == inspection.LastTerm {
+			inspection.OwnUsableIndex = h.findUsableIndex(inspection)
+		}
+	}
 	return inspections, nil
+}
+
+// findUsableIndex returns the index before the first uncommitted entry that is refusable, unreadable or replaced since inspection.
+// It reads the log, so it must not run on a worker.
+func (h *Host) findUsableIndex(inspection *Inspection) uint64 {
+	index := max(inspection.OwnUsableIndex, inspection.CommitIndex)
+	for index < inspection.LastIndex {
+		entries, err := inspection.log.Entries(index+1, inspection.LastIndex+1, maxApplyingBytes)
+		if err != nil {
+			return index
+		}
+		for _, entry := range convertEntries(entries) {
+			isRefusable := entry.Data != nil && (h.config.IsRefusable == nil || h.config.IsRefusable(inspection.Group, entry.Data))
+			if isRefusable || entry.Term != inspection.OwnTerm {
+				return index
+			}
+			index = entry.Index
+		}
+	}
+	return index
 }
 
 func (c *configuration) export() Configuration { return Configuration{c.entry.index, c.Configuration} }
@@ -92,10 +122,10 @@ func (w *worker) inspectSlots() (inspections []Inspection) {
 			Group: id, Term: r.term, Replica: r.id, LastTerm: r.lastEntry.term, LastIndex: r.lastEntry.index, CommitIndex: r.commitIndex, AppliedIndex: status.AppliedIndex,
 			Configuration: r.configuration.export(), IsDamaged: r.damage != nil, IsUnproven: r.recovery.GetState() == recovery.Polling,
 			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt, StandbyIndex: r.group.standby.index.Load(),
-			MayBeRolledBack: !r.recovery.IsProven() && r.recovery.GetState() != recovery.Confirmed,
+			MayBeRolledBack: !r.recovery.IsProven() && r.recovery.GetState() != recovery.Confirmed, log: r.log,
 		}
 		ownCommit := r.getLastOwnCommit()
-		inspection.OwnTerm, inspection.OwnCommitIndex = ownCommit.term, ownCommit.index
+		inspection.OwnTerm, inspection.OwnUsableIndex = ownCommit.term, ownCommit.index
 		for _, pending := range r.pendingConfigurations {
 			inspection.PendingConfigurations = append(inspection.PendingConfigurations, pending.export())
 		}

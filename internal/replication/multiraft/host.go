@@ -61,6 +61,9 @@ type Config struct {
 	GetLocation func(NodeID) membership.Location
 	// IsRemote reports whether a node is in another site than this one. It may be nil, and must not block.
 	IsRemote func(NodeID) bool
+	// IsRefusable reports whether another leader could have refused the retry of a request in the entry data; see force.go.
+	// If it is nil, every proposal is refusable.
+	IsRefusable func(group GroupID, data []byte) bool
 }
 
 // timestamp is a host's wall time at its start plus the monotonic time since, in nanoseconds.
