@@ -73,9 +73,23 @@ func (h *Host) ConfirmDisk(isMarkerDeleted bool) error {
 	}
 	confirmation := recovery.Confirmation{WallTime: h.scheduler.getWallTime()}
 	for _, w := range h.workers {
-		w.post(func() { w.visitReplicas(func(r *replica) { r.stepRecovery(confirmation) }) })
+		w.post(func() { w.visitReplicas(func(r *replica) { r.confirmDisk(confirmation) }) })
 	}
 	return nil
+}
+
+// confirmDisk stores the confirmation too, because the recovery can outlast both the state Confirmed and the process.
+func (r *replica) confirmDisk(confirmation recovery.Confirmation) {
+	if !r.isClosed && r.mayBeRolledBack() {
+		r.confirmedNumber = r.recoveryRecord.Number
+		r.saveRecord()
+	}
+	r.stepRecovery(confirmation)
+}
+
+// mayBeRolledBack reports whether the replica is in a recovery for which no operator has confirmed the disk.
+func (r *replica) mayBeRolledBack() bool {
+	return !r.recovery.IsProven() && (r.confirmedNumber == 0 || r.confirmedNumber != r.recoveryRecord.Number)
 }
 
 // CheckLeftoverMarkers returns the error of ConfirmDisk, and confirms nothing.

@@ -122,7 +122,7 @@ func (w *worker) inspectSlots() (inspections []Inspection) {
 			Group: id, Term: r.term, Replica: r.id, LastTerm: r.lastEntry.term, LastIndex: r.lastEntry.index, CommitIndex: r.commitIndex, AppliedIndex: status.AppliedIndex,
 			Configuration: r.configuration.export(), IsDamaged: r.damage != nil, IsUnproven: r.recovery.GetState() == recovery.Polling,
 			LacksHistory: !r.hasCompleteHistory(), IsLeader: status.IsLeader, ConfirmedAt: status.ConfirmedAt, StandbyIndex: r.group.standby.index.Load(),
-			MayBeRolledBack: !r.recovery.IsProven() && r.recovery.GetState() != recovery.Confirmed, log: r.log,
+			MayBeRolledBack: r.mayBeRolledBack(), log: r.log,
 		}
 		ownCommit := r.getLastOwnCommit()
 		inspection.OwnTerm, inspection.OwnUsableIndex = ownCommit.term, ownCommit.index

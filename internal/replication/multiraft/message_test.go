@@ -109,7 +109,7 @@ func TestReplicaRecordRoundTrip(t *testing.T) {
 	recoveryRecord := recovery.Record[ReplicaID]{
 		State: recovery.CatchingUp, RequiredEntry: recovery.EntryID{Term: 1, Index: 2}, Number: 8, PeerNumbers: []recovery.Notice[ReplicaID]{{ID: 2, Number: 9}},
 	}
-	expected := replicaRecord{5, true, true, true, recoveryRecord, sample, []*configuration{sample}, entryID{3, 4}}
+	expected := replicaRecord{5, true, true, true, recoveryRecord, sample, []*configuration{sample}, entryID{3, 4}, 8}
 	encoded := expected.encode()
 	actual, err := decodeReplicaRecord(encoded)
 	require.NoError(t, err)

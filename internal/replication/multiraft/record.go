@@ -34,8 +34,11 @@ type replicaRecord struct {
 	// written atomically with their entries, so a restart need not scan the log.
 	pendingConfigurations []*configuration
 	// lastOwnCommit is the commit index at the end of the last leadership that left entries uncommitted, with its term; see force.go.
-	// It follows the recovery numbers, and is absent while it is zero.
+	// It follows the recovery numbers, and is absent while it and confirmedNumber are zero.
 	lastOwnCommit entryID
+	// confirmedNumber is the number of the last recovery during which an operator confirmed the disk. It is absent while it is 0.
+	// A restored copy of the disk starts a recovery with a higher number.
+	confirmedNumber uint64
 }
 
 // nodeRecord is the durable state of a host.
@@ -61,12 +64,15 @@ func (r *replicaRecord) encode() []byte {
 	buffer := wire.AppendUvarints(nil, recordVersion, uint64(r.id), encodeBool(r.isRemoved), encodeBool(r.isDiverged),
 		encodeBool(r.hasBegunRestore), uint64(r.recoveryRecord.State), r.recoveryRecord.RequiredEntry.Term, r.recoveryRecord.RequiredEntry.Index)
 	buffer = appendConfigurations(appendConfiguration(buffer, r.configuration), r.pendingConfigurations)
-	hasOwnCommit := r.lastOwnCommit != entryID{}
-	if r.recoveryRecord.Number != 0 || len(r.recoveryRecord.PeerNumbers) > 0 || hasOwnCommit {
+	hasFormat5Fields := r.lastOwnCommit != entryID{} || r.confirmedNumber != 0
+	if r.recoveryRecord.Number != 0 || len(r.recoveryRecord.PeerNumbers) > 0 || hasFormat5Fields {
 		buffer = appendRecoveryNotices(wire.AppendUvarints(buffer, r.recoveryRecord.Number), r.recoveryRecord.PeerNumbers)
 	}
-	if hasOwnCommit {
+	if hasFormat5Fields {
 		buffer = wire.AppendUvarints(buffer, r.lastOwnCommit.term, r.lastOwnCommit.index)
+	}
+	if r.confirmedNumber != 0 {
+		buffer = wire.AppendUvarints(buffer, r.confirmedNumber)
 	}
 	return buffer
 }
@@ -94,6 +100,9 @@ func decodeReplicaRecord(data []byte) (replicaRecord, error) {
 	}
 	if decoder.Len() > 0 {
 		record.lastOwnCommit = readEntryID(decoder)
+	}
+	if decoder.Len() > 0 {
+		record.confirmedNumber = decoder.ReadUvarint()
 	}
 	if record.recoveryRecord.State > recovery.CatchingUp {
 		decoder.Fail()
