@@ -8,6 +8,7 @@ import (
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
+	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
 
 const (
@@ -80,7 +81,7 @@ func (a *Agent) CheckTokenLease() error {
 	if err := a.checkRemoval(state); err != nil {
 		return err
 	} else if state.GetIsUnconfirmed() {
-		return errUnconfirmedTokens
+		return auth.ErrUnconfirmedTokens
 	}
 	for _, confirmedAt := range []*time.Time{a.tokenLease.syncedAt.Load(), a.tokenLease.confirmedAt.Load()} {
 		if confirmedAt != nil && time.Since(*confirmedAt) < tokenLeaseDuration {

@@ -36,6 +36,9 @@ var (
 	// ErrUnknownToken refuses a token that does not exist.
 	ErrUnknownToken    = apierror.New(apierror.Unauthenticated, "the token is unknown or revoked")
 	errUnverifiedToken = apierror.New(apierror.Unavailable, "this node does not know the token, and is starting or cannot reach the metadata leader")
+	// ErrUnconfirmedTokens is the result of CheckTokenState after a recovery of the metadata. A known token still gets the topology.
+	ErrUnconfirmedTokens = apierror.New(apierror.Unavailable,
+		`a recovery may have lost the revocation of this token; no token is accepted until an administrator runs "rootdiff cluster confirm-metadata" with the certificate`)
 )
 
 // tokenRejectedError is the cause of a request's cancellation once its token is no longer accepted.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
 
+	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 )
 
@@ -51,14 +52,18 @@ func (a *Authenticator) authenticateMethod(ctx context.Context, method string) (
 			connection = &info.State
 		}
 	}
-	ctx, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
+	authenticated, cancel, err := a.authenticate(ctx, getAuthorization(ctx), connection)
+	if method == rootdiffv1.Replica_GetTopology_FullMethodName && errors.Is(err, ErrUnconfirmedTokens) {
+		// Only the topology of the recovery stops a client from writing to lost nodes that still run. The principal has no rights.
+		return WithPrincipal(ctx, Principal{IsToken: true}), func() {}, nil
+	}
 	if err == nil && strings.HasPrefix(method, PeerMethodPrefix) {
-		err = GetPrincipal(ctx).CheckRight(Peer)
+		err = GetPrincipal(authenticated).CheckRight(Peer)
 		if err != nil {
 			cancel()
 		}
 	}
-	return ctx, cancel, err
+	return authenticated, cancel, err
 }
 
 // checkHeaders refuses a call before gRPC buffers its request, which precedes a unary interceptor.
