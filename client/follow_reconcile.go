@@ -41,7 +41,7 @@ func (f *follower) deliverReconcilerPage(shard *followedShard, call *readCall) {
 	f.handlerCount++
 	var isDone bool
 	f.runUnlocked(func() { isDone, err = r.handlePage(f.ctx, covered) })
-	shard.cursor = r.cursor
+	shard.cursor, shard.isCopyAtCursor = r.cursor, false
 	f.finishHandlerCall(shard)
 	switch {
 	case err != nil:

@@ -105,6 +105,8 @@ type followedShard struct {
 	needsCurrentRoot, isResumed bool
 	// isTargetRefused is true from the refusal of a diff to a doorbell's root until the next page, which asks for the current root.
 	isTargetRefused bool
+	// isCopyAtCursor is true if the last batch was caught up, and no handler call has failed since, so the copy has nothing after cursor.
+	isCopyAtCursor bool
 
 	// sequenceNumber orders the queues. It is 0 until the shard next needs a page or has a batch.
 	sequenceNumber uint64
@@ -137,6 +139,7 @@ func (f *follower) resetShard(shard *followedShard, cursor Cursor) error {
 	if err != nil && (!f.options.AllowResnapshot || !isTooNarrow && !errors.Is(err, ErrResnapshotRequired)) {
 		return err
 	}
+	shard.isCopyAtCursor = shard.isCopyAtCursor && cursor == shard.cursor
 	shard.cursor, shard.needsCurrentRoot, shard.isResumed, shard.isFailed = cursor, true, shard.reader.isMidDiff(), false
 	shard.reader.acceptsEarlierTarget, shard.withheldBatch = true, batchNotWithheld
 	f.adoptSlot(shard, cursor)
@@ -252,7 +255,7 @@ func (f *follower) requestPages() {
 		reader := &shard.reader
 		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
 		// A former member may apply one to a fenced sink at any time.
-		reader.includesRevertedKeys = f.options.StoreCursors && (shard.needsCurrentRoot || f.options.FencedSink)
+		reader.includesRevertedKeys = f.options.StoreCursors && (shard.needsCurrentRoot && !shard.isCopyAtCursor || f.options.FencedSink)
 		if shard.reconciler != nil {
 			reader = &shard.reconciler.diffReader
 		} else if !reader.isMidDiff() && !f.awaitsStandby(shard) {
@@ -465,7 +468,7 @@ func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, d
 
 // handleBatch calls the handler with w.batch and the changes of page, and records the result.
 func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1.PageReadResult, startedAt time.Duration) {
-	cursor, target, isDone := w.batch.Cursor, w.batch.Position, w.batch.Done
+	cursor, target, isDone, isCaughtUp := w.batch.Cursor, w.batch.Position, w.batch.Done, w.batch.CaughtUp
 	shard.isHandling, shard.withheldBatch = true, batchNotWithheld
 	f.handlerCount, f.lastHandlerCallAt = f.handlerCount+1, startedAt
 	f.enqueueShard(shard)
@@ -480,11 +483,12 @@ func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1
 		f.dropCall(shard)
 		f.stopPushes(shard)
 		shard.isFailed = true
+		shard.isCopyAtCursor = shard.isCopyAtCursor && errors.Is(err, errLeaseExpired) // No change has reached the consumer.
 		shard.handlerFailureCount++
 		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", shard.reader.shard), shard.handlerFailureCount)
 		return
 	}
-	shard.cursor, shard.handlerFailureCount = cursor, 0
+	shard.cursor, shard.handlerFailureCount, shard.isCopyAtCursor = cursor, 0, isCaughtUp
 	if isDone {
 		shard.recordStoredDiff(target, startedAt)
 		shard.hasKnownAge = true
