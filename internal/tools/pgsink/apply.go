@@ -22,12 +22,13 @@ var (
 // buildApplySQL returns one statement that swaps a cursor and, only if that succeeds, applies changes. The database has
 // all of its input before it takes a row lock, so unlike COPY it cannot wait for a paused sink.
 // The parameters are: shard, previous cursor, cursor, keys and values to put, keys to delete, all changed keys, keys
-// and values to add, prefixes, and cluster ID. An add fails if its row exists, but costs less than a put.
-// A claim deletes the cursors, so a shard's first cursor also requires that the table is still claimed for this sink.
+// and values to add, and claim number. An add fails if its row exists, but costs less than a put.
+// A claim deletes the cursors, after which a shard can have the same cursor again, or again none, for other rows.
+// So the swap also requires the claim under which the sink has read its cursors and hashed the table.
 func (s *schema) buildApplySQL() string {
-	return `WITH inserted AS (INSERT INTO ` + s.cursors + ` SELECT $1::integer, $3::text
-			WHERE $2::text = '' AND EXISTS (` + s.formatClaimQuery("$10") + ` AND cluster_id = $11) ON CONFLICT DO NOTHING RETURNING 1),
-		updated AS (UPDATE ` + s.cursors + ` SET cursor = $3 WHERE shard = $1 AND cursor = $2 RETURNING 1),
+	return `WITH claim AS (SELECT FROM ` + s.selection + ` WHERE claim_number = $10),
+		inserted AS (INSERT INTO ` + s.cursors + ` SELECT $1::integer, $3::text WHERE $2::text = '' AND EXISTS (TABLE claim) ON CONFLICT DO NOTHING RETURNING 1),
+		updated AS (UPDATE ` + s.cursors + ` SET cursor = $3 WHERE shard = $1 AND cursor = $2 AND EXISTS (TABLE claim) RETURNING 1),
 		swap AS MATERIALIZED (SELECT EXISTS (TABLE inserted UNION ALL TABLE updated) AS is_swapped),
 		put AS (` + s.buildPutSQL("$4", "$5", "(TABLE swap)") + `),
 		added AS (` + s.buildInsertSQL("$8", "$9", "(TABLE swap)") + `),
@@ -62,7 +63,7 @@ func (s *sink) applyChanges(ctx context.Context, database querier, shard uint32,
 	}
 	var isSwapped bool
 	err := database.QueryRow(ctx, s.schema.applySQL, shard, string(previous), string(next),
-		putKeys, putValues, deletedKeys, changedKeys, addedKeys, addedValues, s.config.Prefixes, s.schema.clusterID).Scan(&isSwapped)
+		putKeys, putValues, deletedKeys, changedKeys, addedKeys, addedValues, s.known.claimNumber.Load()).Scan(&isSwapped)
 	if err == nil && !isSwapped {
 		return errCursorMoved
 	}

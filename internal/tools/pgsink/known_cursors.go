@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
@@ -19,6 +20,8 @@ var errCursorLost = errors.New("the database has lost or deleted a cursor; conti
 type knownCursors struct {
 	mutex   sync.Mutex
 	cursors map[uint32]client.Cursor
+	// claimNumber is that of the claim to which the cursors belong. It is 0 until their first read, and then constant.
+	claimNumber atomic.Int64
 }
 
 // mergeLoaded keeps a known cursor that is later than the loaded one, since its shard may still be running from it.
@@ -78,7 +81,7 @@ func (s *sink) followUntilCursorIsLost(ctx context.Context, store *client.Client
 		}
 		return err
 	})
-	if ctx.Err() == nil && errors.Is(err, context.Canceled) {
+	if ctx.Err() == nil && followContext.Err() != nil && errors.Is(err, context.Canceled) {
 		return context.Cause(followContext)
 	}
 	return err
@@ -88,8 +91,8 @@ func (s *sink) followUntilCursorIsLost(ctx context.Context, store *client.Client
 // It only reports a failed read, since the database's next answer decides.
 func (s *sink) verifyCursors(ctx context.Context) error {
 	known := s.known.copyCursors() // Each was committed before the read.
-	stored, err := s.readCursors(ctx)
-	if errors.Is(err, errTakenOver) || errors.Is(err, errClaimLost) {
+	stored, err := s.readCursors(ctx, checkTimeout)
+	if isClaimError(err) {
 		return err
 	} else if err != nil {
 		if ctx.Err() == nil {

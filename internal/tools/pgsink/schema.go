@@ -29,13 +29,14 @@ type schema struct {
 	defaultGroup                          string
 	// clusterID is that of the followed cluster. Another cluster may divide the rows into other shards.
 	clusterID string
-	// claimNumber is that of this sink's claim, or 0 if it has made none. Each claim increments the stored number.
+	// claimNumber is that of this sink's claim, or 0 if it has made none. Each claim has a higher number than the stored one,
+	// and at least the server's time in microseconds, so that it does not repeat the number of a claim that a failover has lost.
 	claimNumber int64
 	// applySQL and putSQL are the results of buildApplySQL and buildPutSQL.
 	applySQL, putSQL string
 }
 
-// querier is a pool or a transaction.
+// querier is a pool, a connection or a transaction.
 type querier interface {
 	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
 }
@@ -58,7 +59,7 @@ func (s *schema) prepareTables(ctx context.Context, pool *pgxpool.Pool, config C
 		}
 		s.applySQL, s.putSQL = s.buildApplySQL(), s.buildPutSQL("$1", "$2", "true")
 		// Planning checks the unique index on key, and the privileges.
-		if _, err := transaction.Exec(ctx, "EXPLAIN "+s.applySQL, 0, "", "", nil, nil, nil, nil, nil, nil, nil, ""); err != nil {
+		if _, err := transaction.Exec(ctx, "EXPLAIN "+s.applySQL, 0, "", "", nil, nil, nil, nil, nil, nil, 0); err != nil {
 			if pgError, ok := errors.AsType[*pgconn.PgError](err); ok && pgError.Code == "42P10" {
 				return apierror.New(apierror.InvalidArgument, "table %s has no primary key or unique index on the column key alone", s.table)
 			}
@@ -179,14 +180,10 @@ func (s *schema) validateTable(ctx context.Context, transaction pgx.Tx) error {
 	return err
 }
 
-// formatClaimQuery returns the SQL query of the table's claim, if that is for the prefixes in parameter.
-func (s *schema) formatClaimQuery(parameter string) string {
-	return `SELECT cluster_id, claim_number FROM ` + s.selection + ` WHERE prefixes = coalesce(` + parameter + `::bytea[], '{}')`
-}
-
-// readClaim returns an empty clusterID unless the table is claimed for prefixes.
+// readClaim returns an empty clusterID unless the table is claimed for prefixes, and the claimNumber 0 unless it is claimed at all.
 func (s *schema) readClaim(ctx context.Context, database querier, prefixes [][]byte) (clusterID string, claimNumber int64, err error) {
-	err = database.QueryRow(ctx, s.formatClaimQuery("$1"), prefixes).Scan(&clusterID, &claimNumber)
+	err = database.QueryRow(ctx, `SELECT CASE WHEN prefixes = coalesce($1::bytea[], '{}') THEN cluster_id ELSE '' END, claim_number FROM `+s.selection,
+		prefixes).Scan(&clusterID, &claimNumber)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return "", 0, nil
 	}
@@ -215,7 +212,8 @@ func (s *schema) claimTable(ctx context.Context, transaction pgx.Tx, config Conf
 		return err
 	}
 	err = transaction.QueryRow(ctx, `WITH former AS (DELETE FROM `+s.selection+` RETURNING claim_number)
-		INSERT INTO `+s.selection+` SELECT coalesce($1::bytea[], '{}'), $2::text, coalesce(max(claim_number), 0) + 1 FROM former RETURNING claim_number`,
+		INSERT INTO `+s.selection+` SELECT coalesce($1::bytea[], '{}'), $2::text,
+			greatest(max(claim_number) + 1, (extract(epoch FROM clock_timestamp()) * 1e6)::bigint) FROM former RETURNING claim_number`,
 		config.Prefixes, s.clusterID).Scan(&s.claimNumber)
 	if err != nil || !config.Force && len(config.Prefixes) == 0 {
 		return err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -30,6 +31,9 @@ const DefaultConnectionCount = 8
 // responseTimeout ends the wait for a database host that is lost without closing its connections.
 const responseTimeout = time.Minute
 
+// checkTimeout replaces responseTimeout in the ping of an idle connection and in the verification of the cursors, which are short reads.
+const checkTimeout = 3 * time.Second
+
 // sessionSettings apply to every connection. The timeout releases the row locks of a paused sink when its lease in the
 // group ends. A statement that was prepared while the table was empty would keep its sequential scan, and the
 // cost that a disabled scan adds to a plan would start the JIT compiler.
@@ -38,7 +42,15 @@ const sessionSettings = `SET client_encoding = 'UTF8'; SET idle_in_transaction_s
 var (
 	errTakenOver = errors.New("a sink with another --prefix or cluster has taken over the table")
 	errClaimLost = errors.New("the database has lost the transaction that has deleted the cursors; repeating it")
+	// errSelectionLost is errClaimLost for a table that is no longer claimed for the same records.
+	errSelectionLost = errors.New("the database has lost the sink's claim of the table; repeating it")
+	errClaimReplaced = errors.New("another sink has deleted the cursors; continuing from the stored ones")
 )
+
+// isClaimError reports whether err means that the stored claim is not the one under which Follow has started.
+func isClaimError(err error) bool {
+	return errors.Is(err, errTakenOver) || errors.Is(err, errClaimLost) || errors.Is(err, errSelectionLost) || errors.Is(err, errClaimReplaced)
+}
 
 // Config selects the records and their table.
 type Config struct {
@@ -119,13 +131,15 @@ func Run(ctx context.Context, store *client.Client, config Config) error {
 	}
 	for {
 		err := s.followUntilCursorIsLost(ctx, store, options)
-		if !errors.Is(err, errCursorLost) && !errors.Is(err, errClaimLost) {
+		if errors.Is(err, errTakenOver) || !errors.Is(err, errCursorLost) && !isClaimError(err) {
 			return err
 		}
 		config.OnError(err)
-		if errors.Is(err, errClaimLost) {
-			config.Force = true // The table is claimed for the same records, so this deletes no foreign row.
-			if err := schema.prepareTables(ctx, pool, config); err != nil {
+		if errors.Is(err, errClaimLost) || errors.Is(err, errSelectionLost) {
+			claimConfig := config
+			// After errClaimLost the table is claimed for the same records, so Force deletes no foreign row.
+			claimConfig.Force = config.Force || errors.Is(err, errClaimLost)
+			if err := schema.prepareTables(ctx, pool, claimConfig); err != nil {
 				return err
 			}
 		}
@@ -161,7 +175,21 @@ func openPool(ctx context.Context, config Config) (*pgxpool.Pool, error) {
 		_, err := connection.Exec(ctx, sessionSettings)
 		return err
 	}
-	pool, err := pgxpool.NewWithConfig(ctx, poolConfig)
+	var pool *pgxpool.Pool
+	// The pool's own ping would wait for each connection to a lost host in turn.
+	poolConfig.ShouldPing = func(ctx context.Context, parameters pgxpool.ShouldPingParams) bool {
+		if parameters.IdleDuration <= time.Second {
+			return false
+		}
+		pingContext, cancel := context.WithTimeout(ctx, checkTimeout)
+		defer cancel()
+		err := parameters.Conn.Ping(pingContext)
+		if err != nil && ctx.Err() == nil {
+			pool.Reset()
+		}
+		return err != nil // A failed ping closes the connection, so the pool's ping fails at once and discards it.
+	}
+	pool, err = pgxpool.NewWithConfig(ctx, poolConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -177,8 +205,8 @@ func (s *sink) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error
 	// Another process may have changed the rows since they were hashed.
 	s.hashes.discardFile()
 	for failureCount := 1; ; failureCount++ {
-		cursors, err := s.readCursors(ctx)
-		if errors.Is(err, errTakenOver) || errors.Is(err, errClaimLost) {
+		cursors, err := s.readCursors(ctx, responseTimeout)
+		if isClaimError(err) {
 			return nil, client.StopFollow(err)
 		} else if err == nil {
 			s.known.mergeLoaded(cursors)
@@ -193,23 +221,43 @@ func (s *sink) loadCursors(ctx context.Context) (map[uint32]client.Cursor, error
 	}
 }
 
-func (s *sink) readCursors(ctx context.Context) (map[uint32]client.Cursor, error) {
-	ctx, cancel := context.WithTimeout(ctx, responseTimeout)
+// readCursors starts queryTimeout once it has a connection, since batches may be using all of them.
+func (s *sink) readCursors(ctx context.Context, queryTimeout time.Duration) (map[uint32]client.Cursor, error) {
+	acquireContext, cancelAcquire := context.WithTimeout(ctx, responseTimeout)
+	defer cancelAcquire()
+	connection, err := s.pool.Acquire(acquireContext)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Release()
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	cursors := map[uint32]client.Cursor{}
 	var shard uint32
 	var cursor client.Cursor
-	rows, _ := s.pool.Query(ctx, `SELECT shard, cursor FROM `+s.schema.cursors)
+	rows, _ := connection.Query(ctx, `SELECT shard, cursor FROM `+s.schema.cursors)
 	if _, err := pgx.ForEachRow(rows, []any{&shard, &cursor}, func() error { cursors[shard] = cursor; return nil }); err != nil {
-		return nil, err
+		return nil, explainMissingTable(err)
 	}
-	switch clusterID, claimNumber, err := s.schema.readClaim(ctx, s.pool, s.config.Prefixes); {
+	switch clusterID, claimNumber, err := s.schema.readClaim(ctx, connection, s.config.Prefixes); {
 	case err != nil:
-		return nil, err
+		return nil, explainMissingTable(err)
+	case clusterID != s.schema.clusterID && claimNumber < s.schema.claimNumber:
+		return nil, errSelectionLost
 	case clusterID != s.schema.clusterID:
 		return nil, errTakenOver
 	case claimNumber < s.schema.claimNumber:
 		return nil, errClaimLost
+	case !s.known.claimNumber.CompareAndSwap(0, claimNumber) && s.known.claimNumber.Load() != claimNumber:
+		return nil, errClaimReplaced
 	}
 	return cursors, nil
+}
+
+// explainMissingTable adds errSelectionLost to err if a state table does not exist. The first claim creates them.
+func explainMissingTable(err error) error {
+	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok && pgError.Code == "42P01" {
+		return fmt.Errorf("%w: %w", err, errSelectionLost)
+	}
+	return err
 }
