@@ -44,3 +44,14 @@ func TestWriteAfterTruncationIsRefused(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "vguards-2", violation)
 }
+
+func TestOlderCopyOfAnIdleLogIsReplaced(t *testing.T) {
+	log, _, path := openSystemLog(t)
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	writeEntries(t, log, 1, 1)
+	require.NoError(t, os.WriteFile(path+".copy", append(contents, make([]byte, 4096)...), 0o600))
+	require.NoError(t, os.Rename(path+".copy", path))
+	require.NoError(t, log.RestoreMissingFiles())
+	knownbug.ExpectFailure(t, "last2-2", log.verifyStoredFile(log.findDurableRange(0)))
+}
