@@ -4,6 +4,7 @@ package sink
 
 import (
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -43,20 +44,28 @@ func TestPendingReconciliationRestartsAfterAnotherClaim(t *testing.T) {
 }
 
 func TestSinkRepeatsALostClaim(t *testing.T) {
-	for name, lossSQL := range map[string]string{
-		"first claim":    `DROP TABLE parcels, parcels_rootdiff_cursors, parcels_rootdiff_rejections, parcels_rootdiff_selection`,
-		"changed prefix": `UPDATE parcels_rootdiff_selection SET prefixes = '{b}', claim_number = claim_number - 1; DELETE FROM parcels WHERE key > 'a000100'`,
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, oneNode)
-			records := generateRecords("a", 200)
-			f.putRecords(records)
-			f.startSink("--table", "parcels", "--force")
-			f.waitUntilEqual("parcels", records)
-			f.execute(lossSQL)
-			f.waitUntilEqual("parcels", records)
-		})
-	}
+	f := newFixture(t, oneNode)
+	records := generateRecords("a", 200)
+	f.putRecords(records)
+	f.startSink("--table", "parcels", "--force")
+	f.waitUntilEqual("parcels", records)
+	f.execute(`UPDATE parcels_rootdiff_selection SET prefixes = '{b}', claim_number = claim_number - 1; DELETE FROM parcels WHERE key > 'a000100'`)
+	f.waitUntilEqual("parcels", records)
+}
+
+// The tables are missing while a dump is restored, which fails or mixes with new rows if they exist again.
+func TestRunningSinkWaitsForMissingTables(t *testing.T) {
+	f := newFixture(t, oneNode)
+	records := generateRecords("a", 200)
+	f.putRecords(records)
+	sink := f.startSink("--table", "parcels")
+	f.waitUntilEqual("parcels", records)
+	f.execute(`ALTER SCHEMA public RENAME TO dump; CREATE SCHEMA public`)
+	require.Eventually(t, func() bool { return strings.Count(sink.readLog(), "does not exist") >= 2 }, convergenceTimeout, 20*time.Millisecond)
+	f.execute(`DROP SCHEMA public; ALTER SCHEMA dump RENAME TO public`)
+	records["later"] = "value"
+	f.putRecords(records)
+	f.waitUntilEqual("parcels", records)
 }
 
 // Stopped server processes keep their connections open without an answer, as a lost host does.

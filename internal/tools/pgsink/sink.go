@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -237,11 +236,11 @@ func (s *sink) readCursors(ctx context.Context, queryTimeout time.Duration) (map
 	var cursor client.Cursor
 	rows, _ := connection.Query(ctx, `SELECT shard, cursor FROM `+s.schema.cursors)
 	if _, err := pgx.ForEachRow(rows, []any{&shard, &cursor}, func() error { cursors[shard] = cursor; return nil }); err != nil {
-		return nil, explainMissingTable(err)
+		return nil, err
 	}
 	switch clusterID, claimNumber, err := s.schema.readClaim(ctx, connection, s.config.Prefixes); {
 	case err != nil:
-		return nil, explainMissingTable(err)
+		return nil, err
 	case clusterID != s.schema.clusterID && claimNumber < s.schema.claimNumber:
 		return nil, errSelectionLost
 	case clusterID != s.schema.clusterID:
@@ -252,12 +251,4 @@ func (s *sink) readCursors(ctx context.Context, queryTimeout time.Duration) (map
 		return nil, errClaimReplaced
 	}
 	return cursors, nil
-}
-
-// explainMissingTable adds errSelectionLost to err if a state table does not exist. The first claim creates them.
-func explainMissingTable(err error) error {
-	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok && pgError.Code == "42P01" {
-		return fmt.Errorf("%w: %w", err, errSelectionLost)
-	}
-	return err
 }
