@@ -42,7 +42,9 @@ func TestNodeSurvivesClosedLogAndHangup(t *testing.T) {
 func TestCrashedNodeDoesNotExitWithUsageCode(t *testing.T) {
 	command, log := startPipedNode(t)
 	require.NoError(t, command.Process.Signal(syscall.SIGQUIT))
-	_, _ = io.Copy(io.Discard, log)
+	dump, _ := io.ReadAll(log)
 	require.Error(t, command.Wait())
-	require.Equal(t, syscall.SIGABRT, command.ProcessState.Sys().(syscall.WaitStatus).Signal(), command.ProcessState.String())
+	require.Contains(t, string(dump), "SIGQUIT: quit")
+	// The runtime prints the stacks without stopping the other threads, and faults if one returns from a system call meanwhile.
+	require.Contains(t, []syscall.Signal{syscall.SIGABRT, syscall.SIGSEGV}, command.ProcessState.Sys().(syscall.WaitStatus).Signal(), command.ProcessState.String())
 }
