@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Sync capacity](sync-capacity.md): the new data plane as a whole, and what limits it.
 - [Where the time goes](where-the-time-goes.md): phases, tails and limits at full size.
 - [The write path](write-path.md): the cost of a write in a replica.
+- [The cost of the fixes](cost-of-the-fixes.md): `peak` before and after those of followers, reads and the log.
 - [Frames beside gRPC](frames.md): the cost of a message, and polling.
 - [From the client to the log](cost-per-write.md): packed writes, sessions, the load generator, and unknown outcomes in an overload.
 - [The cost of the load](load-cost.md): the writers, the consumers and their checks on the nodes' machine, and the timeline.

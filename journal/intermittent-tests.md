@@ -51,8 +51,8 @@ The conversion to virtual time was mechanical, except for one test that slept un
 
 soak-1 had been left open as harmless. But the simulation fails on any report of damage, and every change shifts its schedules, so each commit was a new draw. An open bug that a fault test can reach is an intermittent failure.
 
-`TestCrashedNodeDoesNotExitWithUsageCode` required SIGABRT after SIGQUIT, and got SIGSEGV once in a sweep and once in up to 600 further runs. That run's dump ends in the stack of a goroutine in a system call, with impossible arguments:
-the Go runtime unwinds stacks while their threads run. A supervisor restarts the node after either signal, so the test accepts both once the dump has begun. It still fails for the runtime's exit code 2.
+`TestCrashedNodeDoesNotExitWithUsageCode` required SIGABRT after SIGQUIT, and got SIGSEGV once in a sweep and once in up to 600 further runs. That run's dump ends within the stack of a goroutine in a system call.
+The inferred cause is that the Go runtime unwinds stacks while their threads run. A supervisor restarts the node after either signal, so the test accepts both once the dump has begun. It still fails for the runtime's exit code 2.
 
 One failure is unexplained. `TestConcurrentRangeReadsWaitForEachOther` failed once in 9 runs of its package, with one thread per process and three runnable threads per core: the node closed prompt HTTP connections as stalled.
 It did not recur in 40 runs with pauses, 48 on starved cores, 48 bursts beside a paused node, or with clients that paused before, within or after their request.

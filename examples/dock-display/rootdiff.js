@@ -58,17 +58,17 @@ run_id:s?W():void 0}),this.form=`${this.identity}&${w({shards:o.shards,partition
 allow_resnapshot:o.allowResnapshot,consumer_name:o.consumerName,store_cursors:o.storeCursors,fenced_sink:o.fencedSink,keep_alive:!!s,wait:Oe})}`}endpoints;timeoutMs;handler;options;route;identity;form;onError;membership;cursors=new Map;areCursorsOutdated=!1;continuation;assignedShards;mayHaveJoined=!1;hasCaughtUp=!1;staleShards=[];heartbeatAt={
 monotonic:-1/0,wall:-1/0};progressAt=performance.now();staleNodeDelayMs=fe;isStopped(){return this.options.signal?.aborted??!1}async run(){let e=!0;await this.loadCursors(),
 this.options.group&&(this.membership=new D(this.endpoints,this.identity));try{await this.runPolls()}catch(t){throw e=!(t instanceof c&&t.code==="condition_faile\
-d"),t}finally{await this.membership?.stopKeepAlives(),e&&this.mayHaveJoined&&await this.leaveGroup(this.membership)}}async leaveGroup(e){let[t,r]=this.options.storeCursors?
-[this.cursors,this.timeoutMs]:[e.appliedCursors,z];await e.leaveGroup(t.values(),r).catch(({code:o,message:s})=>{o!=="not_found"&&this.onError(new c(o,`leave th\
-e group: ${s}`))})}async loadCursors(){this.options.loadCursors&&(this.cursors=new Map([...await this.options.loadCursors()].filter(([,e])=>e).map(([e,t])=>[Number(
-e),t]))),this.areCursorsOutdated=!1}async runPolls(){let[e,t]=[0,!1];for(;!this.isStopped();){let r=this.areCursorsOutdated?await me(()=>this.loadCursors()):void 0;
-if(r){await this.handleFailure(r.error,++e);continue}let o={monotonic:performance.now(),wall:Date.now()},s;try{s=await this.sendPoll()}catch(i){if(this.mayHaveJoined||=
-!(i instanceof c)||v(i.code)||this.isStopped(),this.isStopped())return;if(!(i instanceof c))throw i;let d=this.continuation!==void 0;if(this.endSession(),v(i.code))
-await this.handleFailure(i,++e);else if(this.options.group&&["resnapshot","condition_failed"].includes(i.code)&&!t)t=!0;else if(!(d&&i.code==="not_found"))throw i;
-continue}[this.mayHaveJoined,t]=[!0,!1];let a=await this.applyResponse(s);if(this.isStopped())return;if(a){this.endSession(),this.areCursorsOutdated=!0,await this.
-handleFailure(a.error,++e);continue}(s.batches.length>0||s.caught_up)&&(e=0),this.updateStatus(s,o)}}sendPoll(){let e=`${this.form}&${w(this.continuation===void 0?
-{cursor:[...this.cursors.values()].join()}:{continuation:this.continuation})}`,{signal:t}=this.options;return this.route.attemptRequest((r,o)=>r.requestJSON("/v\
-1/poll","batches",{body:e,timeoutMs:o,signal:t}),Te)}endSession(){[this.continuation,this.hasCaughtUp,this.areCursorsOutdated]=[void 0,!1,!!this.options.group]}async handleFailure(e,t){
+d"),t}finally{await this.membership?.stopKeepAlives(),this.membership&&e&&this.mayHaveJoined&&await this.leaveGroup(this.membership)}}async leaveGroup(e){let[t,
+r]=this.options.storeCursors?[this.cursors,this.timeoutMs]:[e.appliedCursors,z];await e.leaveGroup(t.values(),r).catch(({code:o,message:s})=>{o!=="not_found"&&this.
+onError(new c(o,`leave the group: ${s}`))})}async loadCursors(){this.options.loadCursors&&(this.cursors=new Map([...await this.options.loadCursors()].filter(([,
+e])=>e).map(([e,t])=>[Number(e),t]))),this.areCursorsOutdated=!1}async runPolls(){let[e,t]=[0,!1];for(;!this.isStopped();){let r=this.areCursorsOutdated?await me(
+()=>this.loadCursors()):void 0;if(r){await this.handleFailure(r.error,++e);continue}let o={monotonic:performance.now(),wall:Date.now()},s;try{s=await this.sendPoll()}catch(i){
+if(this.mayHaveJoined||=!(i instanceof c)||v(i.code)||this.isStopped(),this.isStopped())return;if(!(i instanceof c))throw i;let d=this.continuation!==void 0;if(this.
+endSession(),v(i.code))await this.handleFailure(i,++e);else if(this.options.group&&["resnapshot","condition_failed"].includes(i.code)&&!t)t=!0;else if(!(d&&i.code===
+"not_found"))throw i;continue}[this.mayHaveJoined,t]=[!0,!1];let a=await this.applyResponse(s);if(this.isStopped())return;if(a){this.endSession(),this.areCursorsOutdated=
+!0,await this.handleFailure(a.error,++e);continue}(s.batches.length>0||s.caught_up)&&(e=0),this.updateStatus(s,o)}}sendPoll(){let e=`${this.form}&${w(this.continuation===
+void 0?{cursor:[...this.cursors.values()].join()}:{continuation:this.continuation})}`,{signal:t}=this.options;return this.route.attemptRequest((r,o)=>r.requestJSON(
+"/v1/poll","batches",{body:e,timeoutMs:o,signal:t}),Te)}endSession(){[this.continuation,this.hasCaughtUp,this.areCursorsOutdated]=[void 0,!1,!!this.options.group]}async handleFailure(e,t){
 this.onError(e),this.options.onStatus?.({isCurrent:!1,staleShards:this.staleShards,endpoint:this.route.url,error:e}),await C(P(t),this.options.signal),this.progressAt=
 performance.now()}async applyResponse({batches:e,continuation:t,assignment:r}){let{storeCursors:o,loadCursors:s}=this.options;this.continuation=t,o&&this.cursors.
 clear();let a=e.map(({shard:d})=>d),i=new Set(this.assignedShards);r&&a.some(d=>!i.has(d))&&await this.assignShards([...new Set([...r.shards,...a])].sort((d,u)=>d-

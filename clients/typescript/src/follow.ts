@@ -161,7 +161,7 @@ export class Follower {
       throw error;
     } finally {
       await this.membership?.stopKeepAlives();
-      if (mayLeave && this.mayHaveJoined) await this.leaveGroup(this.membership!);
+      if (this.membership && mayLeave && this.mayHaveJoined) await this.leaveGroup(this.membership);
     }
   }
 
