@@ -172,3 +172,8 @@ The aged hour had few roots, and only the live writes after it had production's 
 
 - Single shards are seconds late around a lost zone and a rebuild, while their doorbells are on time. That was not traced. This commit still read cold old values [one at a time](cold-old-values.md), but all classes were late together.
 - No run has had 24 large nodes, or a day of history, for lack of machines with such disks.
+
+## After the overload fixes
+
+The questions: do the fixes of the follower, of `Poll` and of overload keep the bound of one second at full size, with no machine left out? And is it the nodes or the load machines that slow the writes in the storm?
+One machine cannot hold the records, and a smaller cluster has neither 3,000 consumers of all shards nor full links. For the second question, a further machine runs only `experiments/time-breakdown/probe.go`, which writes 100 values a second.
