@@ -22,11 +22,15 @@ type limitedFS struct {
 }
 
 func (l *limitedFS) takeSpace(byteCount int64) error {
-	if l.freeBytes.Add(-byteCount) < 0 {
-		l.freeBytes.Add(byteCount)
-		return syscall.ENOSPC
+	for {
+		freeBytes := l.freeBytes.Load()
+		if freeBytes < byteCount {
+			return syscall.ENOSPC
+		}
+		if l.freeBytes.CompareAndSwap(freeBytes, freeBytes-byteCount) {
+			return nil
+		}
 	}
-	return nil
 }
 
 func (l *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -107,4 +111,40 @@ func TestOnlyTheLogAndExpiryUseTheReserve(t *testing.T) {
 		n.reserve.setSize(0, 0, false)
 		require.LessOrEqual(t, n.reserve.getHeldBytes(), uint64(4*minReservePartBytes), "a part shrinks at twice its need")
 	})
+}
+
+// The write after the release lasts for several retry intervals, so the waiting flush is due while the space is free.
+func TestWaitingWriteDoesNotTakeReleasedSpace(t *testing.T) {
+	for path, category := range map[string]vfs.DiskWriteCategory{"/log/1.log": history.RequiredCategory, "/shards/0001/2.run": history.ExpiryCategory} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			const mebibyte = 1 << 20
+			disk := &limitedFS{FS: vfs.NewMem()}
+			disk.freeBytes.Store(100 * mebibyte)
+			environment := &Environment{FS: disk, ResizeFile: disk.resizeFile}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			n := &node{config: Config{DataDirectory: "/"}, reserve: openDiskReserve(environment, "/"), fs: newWaitingFS(ctx, disk, slog.New(slog.DiscardHandler))}
+			n.fs.reserve, n.fs.getAccess = n.reserve, n.getReserveAccess
+			n.reserve.setSize(mebibyte, 3*mebibyte, false)
+			disk.freeBytes.Store(0)
+			flush := make(chan error, 1)
+			go func() {
+				_, err := waitingFile{limitedFile{fs: disk}, n.fs, "/shards/0001/1.seg", history.RequiredCategory}.Write(make([]byte, minReserveStepBytes+1))
+				flush <- err
+			}()
+			time.Sleep(spaceRetryInterval / 2)
+
+			// The released space suffices for the flush, and is too little for a refill.
+			attemptCount := 0
+			require.NoError(t, n.fs.retryFileOperation(path, category, minReserveStepBytes/2, func() error {
+				if disk.freeBytes.Load() > 0 {
+					attemptCount++
+					time.Sleep(3 * spaceRetryInterval)
+				}
+				return disk.takeSpace(minReserveStepBytes / 2)
+			}))
+			require.Empty(t, flush, path)
+			require.Equal(t, 1, attemptCount, path)
+		})
+	}
 }

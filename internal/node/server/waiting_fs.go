@@ -33,23 +33,41 @@ type waitingFS struct {
 	// reserve may be nil. It requires getAccess.
 	reserve   *diskReserve
 	getAccess func(path string) reserveAccess
+	// retrySemaphore admits one useReserve at a time, so that no waiting operation takes the space released for another.
+	// It is held during I/O, and a goroutine that waits for a mutex stops virtual time.
+	retrySemaphore chan struct{}
 }
 
 var errAbandoned = fmt.Errorf("%w: the disk is full, and the file is no longer needed", os.ErrNotExist)
 
 func newWaitingFS(ctx context.Context, inner vfs.FS, logger *slog.Logger) *waitingFS {
-	return &waitingFS{FS: inner, ctx: ctx, logger: logger, blocked: make(chan struct{}, 1)}
+	return &waitingFS{FS: inner, ctx: ctx, logger: logger, blocked: make(chan struct{}, 1), retrySemaphore: make(chan struct{}, 1)}
 }
 
 func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// useReserve runs operation, which adds about byteCount bytes, with as much of the reserve as it needs and access allows.
-func (w *waitingFS) useReserve(access reserveAccess, byteCount int, operation func() error) error {
-	err := operation()
-	for ; isOutOfSpace(err) && w.reserve.release(access, byteCount); err = operation() {
+// useReserve repeats operation, which has failed with err for lack of about byteCount bytes, with as much of the reserve
+// as it needs and access allows.
+func (w *waitingFS) useReserve(err error, access reserveAccess, byteCount int, operation func() error) error {
+	w.retrySemaphore <- struct{}{}
+	defer func() { <-w.retrySemaphore }()
+	// What expiry frees must first make the next expiry possible.
+	if isShort := w.reserve.refill(); isShort && access != wholeReserve {
+		return err
+	}
+	for err = operation(); isOutOfSpace(err) && w.reserve.release(access, byteCount); err = operation() {
 		wait.Notify(w.blocked)
+	}
+	return err
+}
+
+// runWithWholeReserve does not wait for space.
+func (w *waitingFS) runWithWholeReserve(byteCount int, operation func() error) error {
+	err := operation()
+	if isOutOfSpace(err) && w.reserve != nil {
+		return w.useReserve(err, wholeReserve, byteCount, operation)
 	}
 	return err
 }
@@ -77,21 +95,19 @@ func (w *waitingFS) retryFileOperation(path string, category vfs.DiskWriteCatego
 	case history.MergeCategory:
 		return operation()
 	case history.ExpiryCategory:
-		return w.useReserve(wholeReserve, byteCount, operation)
+		return w.runWithWholeReserve(byteCount, operation)
 	}
 	var err error
 	return w.retryOperation(func() error {
-		// What expiry frees must first make the next expiry possible.
-		mayWrite := err == nil || !w.reserve.refill() || w.getAccess(path) == wholeReserve
-		if mayWrite {
+		if err == nil || w.reserve == nil {
 			err = operation()
 		}
 		switch {
 		case !isOutOfSpace(err):
 		case w.isAbandoned != nil && w.isAbandoned(path):
 			return errAbandoned
-		case mayWrite && w.reserve != nil:
-			return w.useReserve(w.getAccess(path), byteCount, operation)
+		case w.reserve != nil:
+			return w.useReserve(err, w.getAccess(path), byteCount, operation)
 		}
 		return err
 	})
@@ -115,7 +131,7 @@ func (w *waitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, o
 
 // retryDirectoryChange may use all of the reserve, since it takes a block or two and may complete an expiry.
 func (w *waitingFS) retryDirectoryChange(change func() error) error {
-	return w.retryOperation(func() error { return w.useReserve(wholeReserve, 0, change) })
+	return w.retryOperation(func() error { return w.runWithWholeReserve(0, change) })
 }
 
 func (w *waitingFS) Rename(oldName, newName string) error {
