@@ -91,26 +91,31 @@ func (l *ledger) applyBatch(ctx context.Context, batch *client.Batch) error {
 	if err := swapCursor(ctx, transaction, batch); err != nil {
 		return err
 	}
-	repeatCount := 0
+	repeatCount, rejectionCount := 0, 0
 	for _, change := range batch.Changes {
 		if change.Kind == client.ChangeDelete {
 			continue // Archiving a delivery does not refund it.
 		}
-		event, parseErr := parseDelivery(change.Key, change.Value)
-		if parseErr != nil {
-			// Returning parseErr would retry the batch indefinitely and block the shard.
+		event, rejection := parseDelivery(change.Key, change.Value)
+		if rejection == nil {
+			charged, isNew, err := insertCharge(ctx, transaction, event)
+			if err != nil {
+				return err
+			} else if charged != event {
+				// The charge may have been invoiced, and a correction looks like the reuse of an archived parcel's ID.
+				rejection = fmt.Errorf("the delivery is for %d cents to %s, but the parcel was charged with %d cents to %s",
+					event.AmountCents, event.Customer, charged.AmountCents, charged.Customer)
+			} else if !isNew {
+				repeatCount++
+			}
+		}
+		if rejection != nil {
+			// Returning rejection would retry the batch indefinitely and block the shard.
 			if _, err := transaction.ExecContext(ctx, `INSERT INTO rejections VALUES ($1, $2, $3)`,
-				batch.Shard, strconv.Quote(string(change.Key)), parseErr.Error()); err != nil {
+				batch.Shard, strconv.Quote(string(change.Key)), rejection.Error()); err != nil {
 				return err
 			}
-			continue
-		}
-		isNew, err := changeRow(ctx, transaction, `INSERT INTO charges VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`,
-			event.ParcelID, event.Customer, event.AmountCents)
-		if err != nil {
-			return err
-		} else if !isNew {
-			repeatCount++
+			rejectionCount++
 		}
 	}
 	if err := transaction.Commit(); err != nil {
@@ -119,7 +124,21 @@ func (l *ledger) applyBatch(ctx context.Context, batch *client.Batch) error {
 	if repeatCount > 0 {
 		slog.Info("skipped deliveries that were already charged", "shard", batch.Shard, "count", repeatCount)
 	}
+	if rejectionCount > 0 {
+		slog.Warn("deliveries were not charged; see the table rejections", "shard", batch.Shard, "count", rejectionCount)
+	}
 	return nil
+}
+
+// insertCharge returns the charge of event's parcel, which is an earlier one unless isNew.
+func insertCharge(ctx context.Context, transaction *sql.Tx, event delivery) (charged delivery, isNew bool, err error) {
+	charged = event
+	isNew, err = changeRow(ctx, transaction, `INSERT INTO charges VALUES ($1, $2, $3) ON CONFLICT DO NOTHING`, event.ParcelID, event.Customer, event.AmountCents)
+	if err == nil && !isNew {
+		row := transaction.QueryRowContext(ctx, `SELECT customer, amount_cents FROM charges WHERE parcel_id = $1`, event.ParcelID)
+		err = row.Scan(&charged.Customer, &charged.AmountCents)
+	}
+	return charged, isNew, err
 }
 
 // swapCursor is a compare-and-swap. Its row lock also serializes instances that follow the same shard.
