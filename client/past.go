@@ -26,6 +26,8 @@ type KeyVersion struct {
 	// Time is when the root was published, which is in the same second as the write. It is zero for a value that was written
 	// before the retention period, or before the cluster had format version 4.
 	Time time.Time
+	// IsBulk is true if an undo wrote the version, or an import or a prefix deletion that can still be undone.
+	IsBulk bool
 }
 
 // GetTime returns the cluster's time, which follows the clocks of a majority of a shard's replicas.
@@ -167,6 +169,7 @@ func newKeyVersion(key []byte, message *rootdiffv1.PastVersion) KeyVersion {
 	version := KeyVersion{
 		Change:   Change{Kind: ChangeKind(message.Kind), Depth: uint8(message.Depth), IsExpired: message.Expired, Key: bytes.Clone(key), Value: message.Value},
 		Position: Position{Epoch: message.Epoch, Generation: message.Generation},
+		IsBulk:   message.IsBulk,
 	}
 	if message.UnixMs != 0 {
 		version.Time = time.UnixMilli(message.UnixMs).UTC()

@@ -14,7 +14,7 @@ func TestResumedImportWritesOnlyTheMissingLinesAgain(t *testing.T) {
 	process := s.startBulkWrite("import", "bulk.csv", "--resume", "--undo-file=undo")
 	s.waitUntil(func() bool { return s.readProgress("bulk.csv.resume").(float64) > 3 })
 	require.NotZero(t, process.stopProcess(syscall.SIGTERM))
-	s.runCommand("del", "bulk/000")
+	s.runCommand("del", "--prefix=bulk/000", "--force")
 	s.runCommand("put", "bulk/001", "later")
 	s.resumeImport()
 	require.Equal(t, "later\n", s.runCommand("get", "bulk/001"))

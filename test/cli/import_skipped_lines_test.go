@@ -9,9 +9,8 @@ import (
 
 func TestImportSkipsNoLineWhoseEffectIsGone(t *testing.T) {
 	for name, arguments := range map[string][]string{
-		"undo of a period":  {"undo", "--since=1h", "--force"},
-		"prefix deletion":   {"del", "--prefix=bulk/000", "--force"},
-		"deletion of a key": {"del", "bulk/000"},
+		"undo of a period": {"undo", "--since=1h", "--force"},
+		"prefix deletion":  {"del", "--prefix=bulk/000", "--force"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBulkShell(t)

@@ -743,7 +743,9 @@ type PastVersion struct {
 	Epoch      uint64 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// 0 if it is unknown.
-	UnixMs        int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// True if a step of an operation wrote the version.
+	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *PastVersion) GetUnixMs() int64 {
 	return 0
 }
 
+func (x *PastVersion) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
+}
+
 var File_api_rootdiff_v1_operations_proto protoreflect.FileDescriptor
 
 const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
@@ -894,7 +903,7 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\x06leader\x18\x03 \x01(\rR\x06leader\x12\x19\n" +
 	"\x05value\x18\x04 \x01(\fH\x00R\x05value\x88\x01\x01\x124\n" +
 	"\bversions\x18\x05 \x03(\v2\x18.rootdiff.v1.PastVersionR\bversionsB\b\n" +
-	"\x06_value\"\xb6\x01\n" +
+	"\x06_value\"\xcf\x01\n" +
 	"\vPastVersion\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x14\n" +
@@ -904,7 +913,8 @@ const file_api_rootdiff_v1_operations_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12\x17\n" +
-	"\aunix_ms\x18\a \x01(\x03R\x06unixMs*\xca\x01\n" +
+	"\aunix_ms\x18\a \x01(\x03R\x06unixMs\x12\x17\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk*\xca\x01\n" +
 	"\x0fOperationMethod\x12 \n" +
 	"\x1cOPERATION_METHOD_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14OPERATION_METHOD_GET\x10\x01\x12\x1a\n" +

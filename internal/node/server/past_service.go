@@ -87,7 +87,7 @@ func listVersions(ctx context.Context, replica *shard.Replica, key []byte, after
 	for _, version := range versions {
 		result.Versions = append(result.Versions, &rootdiffv1.PastVersion{
 			Kind: uint32(version.Kind), Value: version.Value, Depth: uint32(version.Depth), Expired: version.IsExpired,
-			Epoch: version.Root.Epoch, Generation: version.Root.Generation, UnixMs: int64(version.TimeMs),
+			Epoch: version.Root.Epoch, Generation: version.Root.Generation, UnixMs: int64(version.TimeMs), IsBulk: version.IsBulk,
 		})
 	}
 	return result, err

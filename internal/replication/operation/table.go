@@ -3,6 +3,7 @@ package operation
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sort"
 	"sync"
 
@@ -146,6 +147,20 @@ func (t *Table) GetStatus(id ID) Status {
 		return Status{true, t.fenceIndex, found.changedCount, found.revertedCount}
 	}
 	return Status{FenceIndex: t.fenceIndex}
+}
+
+// FindSteps reports for each of generations, which are in ascending order, whether its root is a step in the spans of a record.
+func (t *Table) FindSteps(generations []uint64) []bool {
+	isStep := make([]bool, len(generations))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, current := range t.records {
+		index, _ := slices.BinarySearch(generations, current.origin.Generation+1)
+		for ; index < len(generations) && generations[index] <= current.spans.latest.last; index++ {
+			isStep[index] = isStep[index] || current.spans.contains(generations[index])
+		}
+	}
+	return isStep
 }
 
 // GetRestoreEnd returns the shard clock at the end of the last restore. It is math.MaxUint64 while that is incomplete.

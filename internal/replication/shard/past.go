@@ -136,6 +136,8 @@ func (r *Replica) GetAt(ctx context.Context, key []byte, root wire.Root) (value 
 type KeyVersion struct {
 	history.KeyChange
 	TimeMs uint64
+	// IsBulk is true if a recorded step of an operation wrote the version.
+	IsBulk bool
 }
 
 // ListVersions is history.Store.ReadKeyChanges. Its last page covers every write that was acknowledged before the call.
@@ -149,8 +151,14 @@ func (r *Replica) ListVersions(ctx context.Context, key []byte, after *wire.Root
 	defer r.manager.pastReadPermits.Release(1)
 	changes, next, err := r.store.ReadKeyChanges(history.KeyChangesRequest{Key: key, After: after, MaxVersions: maxPageVersionCount, MaxBytes: wire.MaxStepBytes})
 	applied := r.appliedTime.Load()
-	for _, change := range changes {
-		versions = append(versions, KeyVersion{change, applied.getTimeMs(change.StampMs)})
+	generations := make([]uint64, len(changes))
+	for index := range changes {
+		generations[index] = changes[index].Root.Generation
+	}
+	isStep := r.operations.FindSteps(generations)
+	for index, change := range changes {
+		// A version without a stamp may be older than its root.
+		versions = append(versions, KeyVersion{change, applied.getTimeMs(change.StampMs), isStep[index] && change.StampMs != 0})
 	}
 	return versions, next, r.convertHistoryError(err)
 }

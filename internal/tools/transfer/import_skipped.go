@@ -35,7 +35,7 @@ type MissingLineError struct {
 }
 
 func (e *MissingLineError) Error() string {
-	return fmt.Sprintf("the cluster lacks the effect of line %d (%d lines in total), as after an undo, a deletion or a recovery",
+	return fmt.Sprintf("the cluster lacks the effect of line %d (%d lines in total), as after an undo, a prefix deletion or a recovery",
 		e.Line, len(e.missingLines))
 }
 
@@ -198,7 +198,7 @@ func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 }
 
 // isEffectMissing is false if a later write or an expiry has replaced the effect of line, as it could have during an uninterrupted
-// import. A deletion, and a return to a state from before the line, remove the effect.
+// import. Only an operation removes the effect, by a deletion or by a return to a state from before the line.
 func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recoveryGeneration uint64) (bool, error) {
 	if line.isPipedChange {
 		return true, nil
@@ -209,13 +209,13 @@ func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recove
 		effectIndex = 0
 	}
 	var current keyState
-	var isExpired bool
+	var isBulk bool
 	index := 0
 	for version, err := range c.store.History(ctx, []byte(line.key), time.Time{}) {
 		if err != nil {
 			return false, err
 		}
-		index, current, isExpired = index+1, keyState{}, version.IsExpired
+		index, current, isBulk = index+1, keyState{}, version.IsBulk
 		if version.Kind != client.ChangeDelete {
 			current = tree.HashValue(version.Value)
 		}
@@ -231,7 +231,7 @@ func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recove
 	case effectIndex < 0:
 		// Without a recovery, a line that has left no trace is one that the user's --start-line excludes.
 		return recoveryGeneration > 0 || c.options.firstImportedLine > 0 && line.line >= c.options.firstImportedLine, nil
-	case current == line.expected || isExpired:
+	case current == line.expected || !isBulk:
 		return false, nil
 	}
 	return current == keyState{} || firstIndexes[current] < effectIndex, nil
