@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -26,13 +27,7 @@ func newInexactCopyError(line int64, format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInexactCopy, apierror.New(apierror.InvalidArgument, "line %d: %s", line, fmt.Sprintf(format, arguments...)))
 }
 
-// streamID names the changes of one shard of the source under one filter.
-type streamID struct {
-	shard  uint32
-	filter string
-}
-
-// changeStream is the state of a stream after its last cursor line.
+// changeStream is the state of the changes of one shard of the source under one filter, after their last cursor line.
 type changeStream struct {
 	cursor     client.CursorInfo
 	cursorLine int64
@@ -46,13 +41,22 @@ type changeStream struct {
 // It sees every line, also those before ImportOptions.StartLine.
 type changeChecker struct {
 	// target is nil if snapshots are not compared with the cluster.
-	target          *targetKeys
-	streams         map[streamID]*changeStream
+	target keyReader
+	// hasUncomparedSnapshot is true if target has not known the keys of a snapshot.
+	hasUncomparedSnapshot bool
+	// checkedLine is ImportOptions.checkedLine.
+	checkedLine int64
+	// streamsByShard has each shard's streams in descending order of cursorLine.
+	streamsByShard  map[uint32][]*changeStream
 	highestVersions map[uint32]uint64
 	// batchHashes has the keys of the change lines since the last cursor line, if target is set.
 	batchHashes []uint64
 	// openDiffLine is the last change line of diff that no cursor line has followed, or 0.
 	openDiffLine int64
+}
+
+func newChangeChecker() changeChecker {
+	return changeChecker{streamsByShard: map[uint32][]*changeStream{}, highestVersions: map[uint32]uint64{}}
 }
 
 func (c *changeChecker) checkEntry(ctx context.Context, entry *recordfile.Entry) error {
@@ -94,46 +98,98 @@ func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.E
 	if err != nil {
 		return newInexactCopyError(entry.Line, "%s", apierror.Convert(err).Message)
 	}
-	id := streamID{cursor.Shard, fmt.Sprintf("%q", cursor.Prefixes)}
-	stream, hasPrevious := c.streams[id], line.PreviousCursor != nil && *line.PreviousCursor != ""
-	switch {
-	case line.BeginsSnapshot && (hasPrevious || c.hasOverlappingStream(&cursor)):
+	streams := c.streamsByShard[cursor.Shard]
+	predecessors, hasPrevious := findPredecessors(streams, &cursor), line.PreviousCursor != nil && *line.PreviousCursor != ""
+	if line.BeginsSnapshot && (hasPrevious || len(predecessors) > 0) {
 		return newInexactCopyError(entry.Line, "a new snapshot of shard %d replaces its earlier keys, but does not say which of them to delete; "+
 			"import a whole snapshot into an empty prefix", cursor.Shard)
-	case stream != nil && hasPrevious && !stream.isContinuedAt(*line.PreviousCursor, isDiff):
-		return newInexactCopyError(entry.Line, "the changes of shard %d do not start at its cursor on line %d, expected consecutive changes, the oldest first",
-			cursor.Shard, stream.cursorLine)
-	case stream == nil:
-		stream = &changeStream{}
-		c.streams[id] = stream
 	}
+	for _, predecessor := range predecessors {
+		if hasPrevious && !predecessor.isContinuedAt(*line.PreviousCursor, isDiff) {
+			return newInexactCopyError(entry.Line, "the changes of shard %d do not start at its cursor on line %d, expected consecutive changes, the oldest first",
+				cursor.Shard, predecessor.cursorLine)
+		}
+	}
+	stream := &changeStream{}
+	if index := slices.IndexFunc(streams, func(other *changeStream) bool { return hasSameFilter(&other.cursor, &cursor) }); index >= 0 {
+		stream = streams[index]
+		streams = slices.Delete(streams, index, index+1)
+	}
+	streams = slices.Insert(streams, 0, stream)
+	c.streamsByShard[cursor.Shard] = streams
 	stream.cursor, stream.cursorLine, stream.isDiff, stream.isDiffOpen = cursor, entry.Line, isDiff, isDiff && !line.IsDone
-	if line.BeginsSnapshot && c.target != nil {
+	if line.BeginsSnapshot && c.target != nil && entry.Line > c.checkedLine {
 		if stream.surplus, err = c.target.readKeys(ctx, &cursor, line.ShardCount); err != nil {
 			return err
 		}
+		c.hasUncomparedSnapshot = c.hasUncomparedSnapshot || stream.surplus == nil
 	}
-	stream.removeFromSurplus(c.batchHashes)
+	for _, stream := range streams {
+		stream.removeFromSurplus(c.batchHashes)
+	}
 	return nil
 }
 
-// hasOverlappingStream reports whether earlier lines may have named a key in the shard and the filter of cursor.
-func (c *changeChecker) hasOverlappingStream(cursor *client.CursorInfo) bool {
-	hasPrefixUnder := func(outer, inner *client.CursorInfo) bool {
-		return outer.ArePrefixesHashed || len(outer.Prefixes) == 0 ||
-			slices.ContainsFunc(inner.Prefixes, func(prefix []byte) bool { return keyspace.MatchesKey(outer.Prefixes, prefix) })
-	}
-	for id, stream := range c.streams {
-		if id.shard == cursor.Shard && (hasPrefixUnder(&stream.cursor, cursor) || hasPrefixUnder(cursor, &stream.cursor)) {
-			return true
+func (c *changeChecker) visitStreams(yield func(*changeStream) bool) {
+	for _, streams := range c.streamsByShard {
+		for _, stream := range streams {
+			if !yield(stream) {
+				return
+			}
 		}
 	}
-	return false
+}
+
+func hasSameFilter(first, second *client.CursorInfo) bool {
+	return first.ArePrefixesHashed == second.ArePrefixesHashed && slices.EqualFunc(first.Prefixes, second.Prefixes, bytes.Equal)
+}
+
+// findPredecessors returns those of streams, which are of one shard and the latest first, that may be the latest for a key in
+// the filter of cursor. A digest may stand for any filter.
+func findPredecessors(streams []*changeStream, cursor *client.CursorInfo) (predecessors []*changeStream) {
+	var laterPrefixes [][]byte
+	for _, stream := range streams {
+		if len(predecessors) == 0 && hasSameFilter(&stream.cursor, cursor) {
+			return []*changeStream{stream}
+		}
+		sharedPrefixes := intersectPrefixes(getPossiblePrefixes(&stream.cursor), getPossiblePrefixes(cursor))
+		if len(sharedPrefixes) > 0 && (len(laterPrefixes) == 0 || !keyspace.CoversFilter(laterPrefixes, sharedPrefixes)) {
+			predecessors = append(predecessors, stream)
+		}
+		if hasSameFilter(&stream.cursor, cursor) {
+			break
+		} else if !stream.cursor.ArePrefixesHashed {
+			laterPrefixes = append(laterPrefixes, sharedPrefixes...)
+		}
+	}
+	return predecessors
+}
+
+// getPossiblePrefixes returns at least one prefix, so that every key in the filter of cursor has one of them.
+func getPossiblePrefixes(cursor *client.CursorInfo) [][]byte {
+	if cursor.ArePrefixesHashed || len(cursor.Prefixes) == 0 {
+		return [][]byte{nil}
+	}
+	return cursor.Prefixes
+}
+
+// intersectPrefixes returns the prefixes of the keys that have one of first and one of second.
+func intersectPrefixes(first, second [][]byte) (shared [][]byte) {
+	for _, firstPrefix := range first {
+		for _, secondPrefix := range second {
+			if bytes.HasPrefix(firstPrefix, secondPrefix) {
+				shared = append(shared, firstPrefix)
+			} else if bytes.HasPrefix(secondPrefix, firstPrefix) {
+				shared = append(shared, secondPrefix)
+			}
+		}
+	}
+	return shared
 }
 
 // checkCompleteSnapshots refuses the surplus of a complete snapshot. Later lines may still name it, if an earlier run has written them.
 func (c *changeChecker) checkCompleteSnapshots() error {
-	for _, stream := range c.streams {
+	for stream := range c.visitStreams {
 		if stream.surplus != nil && !stream.cursor.InSnapshot {
 			return fmt.Errorf("%w; if later lines add those keys, import the input as a file", stream.checkSurplus())
 		}
@@ -176,7 +232,7 @@ func (c *changeChecker) checkEnd() error {
 		return newInexactCopyError(c.openDiffLine, "%s; end changes from another program with the line %s", openDiffMessage, recordfile.DoneLine)
 	}
 	var first *changeStream
-	for _, stream := range c.streams {
+	for stream := range c.visitStreams {
 		stream.removeFromSurplus(c.batchHashes)
 		if (stream.isDiffOpen || stream.surplus != nil) && (first == nil || stream.cursorLine < first.cursorLine) {
 			first = stream
@@ -200,9 +256,9 @@ func ReadWrites(ctx context.Context, store *client.Client, input io.Reader, opti
 // readWrites is ReadWrites for a handle that calls skipped.
 func readWrites(ctx context.Context, store *client.Client, input io.Reader, options *ImportOptions, skipped *skipChecker,
 	handle func([]recordfile.Entry) error) error {
-	checker := changeChecker{streams: map[streamID]*changeStream{}, highestVersions: map[uint32]uint64{}}
+	checker := newChangeChecker()
 	if store != nil && !options.IfAbsent {
-		checker.target = &targetKeys{store: store, onNotice: options.reportNotice, scans: map[string]map[uint32][]uint64{}}
+		checker.target, checker.checkedLine = newTargetKeys(store, options.reportNotice), options.checkedLine
 	}
 	checkPendingRefusal := func() error {
 		if !options.IsStream {
