@@ -52,7 +52,7 @@ func newPostgresSinkCommand(global *globalFlags) *cobra.Command {
 	flags.StringVar(&config.DSN, "dsn", "", "URL or keyword string of the database; the PG environment variables apply too")
 	flags.StringVar(&config.Table, "table", "", "SQL name of the table, optionally with its schema")
 	flags.StringArrayVar(&prefixes, "prefix", nil, "only keys with this prefix; may be repeated")
-	flags.StringVar(&config.Group, "group", "", "consumer group, which no other table may use (default: derived from the database, its address and the table)")
+	flags.StringVar(&config.Group, "group", "", "consumer group, which no other table may use (default: derived from the table, and the address and start time of its server)")
 	flags.IntVar(&config.ConnectionCount, "connections", pgsink.DefaultConnectionCount, "number of concurrent transactions")
 	flags.BoolVar(&config.Force, "force", false, "compare every row with the store, and replace or delete those that differ, whoever wrote them")
 	addHexFlag(command)

@@ -6,5 +6,5 @@
 - **Fix:** for a socket or a loopback address, the hash includes the server's start time. Two groups for one table only repeat work, whereas one group for two tables is wrong.
 - **Rejected:** the host name, which images often share. The start time for every address would split the sinks of a remote database into two groups after each of its restarts.
 - **Cost:** a local sink that starts after a restart of its server has a new group, and so no hold, unless `--group` names it.
-- **Remains:** clones with the same remote name in separate networks still need `--group`.
+- **Remainder:** vfollower-1 has since extended the start time to every address.
 - **Test:** `TestAnotherServerAtALocalAddressHasItsOwnGroup`.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strings"
 
@@ -32,6 +31,7 @@ type schema struct {
 	// claimNumber is that of this sink's claim, or 0 if it has made none. Each claim has a higher number than the stored one,
 	// and at least the server's time in microseconds, so that it does not repeat the number of a claim that a failover has lost.
 	claimNumber int64
+	creation    tableCreation
 	// applySQL and putSQL are the results of buildApplySQL and buildPutSQL.
 	applySQL, putSQL string
 }
@@ -69,21 +69,13 @@ func (s *schema) prepareTables(ctx context.Context, pool *pgxpool.Pool, config C
 	})
 }
 
-// isLocalHost reports whether host is a socket directory or a loopback address.
-func isLocalHost(host string) bool {
-	network, _ := pgconn.NetworkAddress(host, 0)
-	return network == "unix" || host == "localhost" || net.ParseIP(host).IsLoopback()
-}
-
 func resolveNames(ctx context.Context, pool *pgxpool.Pool, tableName string) (*schema, error) {
 	var parts []string
-	var schemaName, databaseID, localServerID string
+	var schemaName, databaseID, serverStartTime string
 	server := pool.Config().ConnConfig
 	err := pool.QueryRow(ctx, `SELECT parse_ident($1),
 		coalesce((SELECT nspname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE pg_class.oid = to_regclass($1)), current_schema(), 'public'),
-		concat((SELECT system_identifier FROM pg_control_system()), '/', (SELECT oid FROM pg_database WHERE datname = current_database())),
-		CASE WHEN $2 THEN extract(epoch FROM pg_postmaster_start_time())::text ELSE '' END`,
-		tableName, isLocalHost(server.Host)).Scan(&parts, &schemaName, &databaseID, &localServerID)
+		`+databaseIDSQL+`, `+startTimeSQL, tableName).Scan(&parts, &schemaName, &databaseID, &serverStartTime)
 	if pgError, ok := errors.AsType[*pgconn.PgError](err); ok && pgError.Code != "42501" || err == nil && len(parts) > 2 {
 		return nil, apierror.New(apierror.InvalidArgument, "--table is %q, expected an SQL name such as parcels, freight.parcels or \"Parcel-Copy\" with its quotes", tableName)
 	} else if err != nil {
@@ -99,9 +91,9 @@ func resolveNames(ctx context.Context, pool *pgxpool.Pool, tableName string) (*s
 	quoteName := func(suffix string) string { return pgx.Identifier{schemaName, name + suffix}.Sanitize() }
 	s := &schema{table: quoteName(""), cursors: quoteName("_rootdiff_cursors"), rejections: quoteName(rejectionsSuffix), selection: quoteName("_rootdiff_selection")}
 	// Two tables under one group name would each get only a part of the shards, whereas two groups for one table only repeat work.
-	// A physical copy of a database keeps its databaseID, and differs only in its address. Every machine has the same local
-	// addresses, so the server's start time stands in for those.
-	identity := fmt.Sprintf("%s:%d%s/%s/%s", server.Host, server.Port, localServerID, databaseID, s.table)
+	// A physical copy of a database keeps its databaseID, and can have the same address in another network.
+	// Only the start times of their servers then differ.
+	identity := fmt.Sprintf("%s:%d%s/%s/%s", server.Host, server.Port, serverStartTime, databaseID, s.table)
 	s.defaultGroup = fmt.Sprintf("postgres-%s-%08x", name, uint32(xxhash.Sum64String(identity)))
 	return s, nil
 }
@@ -121,6 +113,8 @@ func (s *schema) createTables(ctx context.Context, transaction pgx.Tx) error {
 		}
 		if err != nil {
 			return fmt.Errorf("create table %s: %w", table[0], err)
+		} else if isMissing && table[0] == s.selection {
+			s.creation = readTableCreation(ctx, transaction)
 		}
 	}
 	return nil

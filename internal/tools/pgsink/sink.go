@@ -58,7 +58,7 @@ type Config struct {
 	// Table is an SQL name, optionally with its schema.
 	Table    string
 	Prefixes [][]byte
-	// Group is the consumer group. The default is derived from the address and the identity of the database, and the table.
+	// Group is the consumer group. The default is derived from the address, the identity and the start time of the database, and the table.
 	Group           string
 	ConnectionCount int
 	// Force permits a table with rows that no sink with the same Prefixes wrote. They are replaced or deleted.
@@ -236,6 +236,9 @@ func (s *sink) readCursors(ctx context.Context, queryTimeout time.Duration) (map
 	var cursor client.Cursor
 	rows, _ := connection.Query(ctx, `SELECT shard, cursor FROM `+s.schema.cursors)
 	if _, err := pgx.ForEachRow(rows, []any{&shard, &cursor}, func() error { cursors[shard] = cursor; return nil }); err != nil {
+		if s.schema.creation.isLost(ctx, connection, err) {
+			return nil, errSelectionLost
+		}
 		return nil, err
 	}
 	switch clusterID, claimNumber, err := s.schema.readClaim(ctx, connection, s.config.Prefixes); {

@@ -4,7 +4,6 @@ package sink
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -15,8 +14,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // A proxy that routes by application_name stands for two networks that resolve one host name differently.
@@ -48,11 +45,11 @@ func TestClonesWithOneRemoteHostNameHaveTheirOwnGroups(t *testing.T) {
 	require.NotNil(t, f.queryMap(`SELECT key, value FROM parcels`))
 
 	firstLine, _, _ := strings.Cut(first.readLog(), "\n")
-	var violation error
-	if strings.HasPrefix(second.readLog(), firstLine) {
-		violation = errors.New("the sinks of two databases share a group, so each table gets only a part of the shards")
-	}
-	knownbug.ExpectFailure(t, "vfollower-1", violation)
+	require.NotContains(t, second.readLog(), firstLine)
+	records := generateRecords("a", 200)
+	f.putRecords(records)
+	f.waitUntilEqual("parcels", records)
+	clone.waitUntilEqual("parcels", records)
 }
 
 // forwardConnection connects to the server in cloneDirectory if the startup message contains "clone", and otherwise to that in directory.
