@@ -67,6 +67,9 @@ type groupMember struct {
 	// activatedAt is the time of the last takeAssignment, and retention the cluster's at the last answer to a heartbeat.
 	activatedAt time.Time
 	retention   time.Duration
+	// snapshotCommits wait for runSnapshotCommits, which runs while isCommittingSnapshots is true.
+	snapshotCommits       []*snapshotCommit
+	isCommittingSnapshots bool
 	// handlerStarts has the start of each running handler call, by shard.
 	handlerStarts map[uint32]time.Time
 	// leaseEnd is the earliest time at which the membership may expire, and heartbeatStartedAt the start of the last heartbeat.
@@ -191,7 +194,11 @@ func (m *groupMember) leaveGroup(mayReturn bool) {
 }
 
 func (m *groupMember) sendHeartbeat(ctx context.Context, address *string, heartbeat *rootdiffv1.GroupHeartbeat) (*rootdiffv1.GroupAssignment, *Error) {
-	return callGroups(ctx, m.cluster, address, rootdiffv1.RoutedGroupsClient.RenewMembership, heartbeat)
+	assignment, err := callGroups(ctx, m.cluster, address, rootdiffv1.RoutedGroupsClient.RenewMembership, wire.PackHeartbeat(heartbeat))
+	if err == nil {
+		wire.UnpackAssignment(heartbeat, assignment)
+	}
+	return assignment, err
 }
 
 func (m *groupMember) buildHeartbeat(hasAllCursors bool) *rootdiffv1.GroupHeartbeat {

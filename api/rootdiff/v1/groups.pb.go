@@ -194,8 +194,10 @@ type GroupHeartbeat struct {
 	// Parallel lists: no key of the prefixes was written on the shard from that generation until 1.5 s ago. They only shorten the lag.
 	IdleShards      []uint32 `protobuf:"varint,40,rep,packed,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
 	IdleGenerations []uint64 `protobuf:"varint,41,rep,packed,name=idle_generations,json=idleGenerations,proto3" json:"idle_generations,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Replaces leases. Even if it is empty, the answer then omits what the member knows.
+	PackedLeases  *PackedLeases `protobuf:"bytes,27,opt,name=packed_leases,json=packedLeases,proto3" json:"packed_leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupHeartbeat) Reset() {
@@ -396,6 +398,92 @@ func (x *GroupHeartbeat) GetIdleGenerations() []uint64 {
 	return nil
 }
 
+func (x *GroupHeartbeat) GetPackedLeases() *PackedLeases {
+	if x != nil {
+		return x.PackedLeases
+	}
+	return nil
+}
+
+// PackedLeases has one element of each list per HeldLease.
+type PackedLeases struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The difference from the previous ID, modulo 2^64.
+	IdDeltas             []int64  `protobuf:"zigzag64,2,rep,packed,name=id_deltas,json=idDeltas,proto3" json:"id_deltas,omitempty"`
+	DeliveredPositions   []uint64 `protobuf:"varint,3,rep,packed,name=delivered_positions,json=deliveredPositions,proto3" json:"delivered_positions,omitempty"`
+	AnsweredBatchNumbers []uint64 `protobuf:"varint,4,rep,packed,name=answered_batch_numbers,json=answeredBatchNumbers,proto3" json:"answered_batch_numbers,omitempty"`
+	// The sum of 1 for is_ended, 2 for is_caught_up and 4 for has_failed_batch.
+	Flags         []byte `protobuf:"bytes,5,opt,name=flags,proto3" json:"flags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedLeases) Reset() {
+	*x = PackedLeases{}
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedLeases) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedLeases) ProtoMessage() {}
+
+func (x *PackedLeases) ProtoReflect() protoreflect.Message {
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedLeases.ProtoReflect.Descriptor instead.
+func (*PackedLeases) Descriptor() ([]byte, []int) {
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PackedLeases) GetShards() []uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *PackedLeases) GetIdDeltas() []int64 {
+	if x != nil {
+		return x.IdDeltas
+	}
+	return nil
+}
+
+func (x *PackedLeases) GetDeliveredPositions() []uint64 {
+	if x != nil {
+		return x.DeliveredPositions
+	}
+	return nil
+}
+
+func (x *PackedLeases) GetAnsweredBatchNumbers() []uint64 {
+	if x != nil {
+		return x.AnsweredBatchNumbers
+	}
+	return nil
+}
+
+func (x *PackedLeases) GetFlags() []byte {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
 type HeldLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -410,13 +498,15 @@ type HeldLease struct {
 	IsCaughtUp bool `protobuf:"varint,5,opt,name=is_caught_up,json=isCaughtUp,proto3" json:"is_caught_up,omitempty"`
 	// The handler of the batch at delivered_position has failed, so the consumer may have only a part of it, and never confirm it.
 	HasFailedBatch bool `protobuf:"varint,6,opt,name=has_failed_batch,json=hasFailedBatch,proto3" json:"has_failed_batch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in packed_leases: the batch_number of the last ShardLease that had a cursor.
+	AnsweredBatchNumber uint64 `protobuf:"varint,7,opt,name=answered_batch_number,json=answeredBatchNumber,proto3" json:"answered_batch_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeldLease) Reset() {
 	*x = HeldLease{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +518,7 @@ func (x *HeldLease) String() string {
 func (*HeldLease) ProtoMessage() {}
 
 func (x *HeldLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[3]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +531,7 @@ func (x *HeldLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldLease.ProtoReflect.Descriptor instead.
 func (*HeldLease) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{3}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HeldLease) GetShard() uint32 {
@@ -486,11 +576,19 @@ func (x *HeldLease) GetHasFailedBatch() bool {
 	return false
 }
 
+func (x *HeldLease) GetAnsweredBatchNumber() uint64 {
+	if x != nil {
+		return x.AnsweredBatchNumber
+	}
+	return 0
+}
+
 type GroupAssignment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the member should read, sorted.
 	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	// With stores_cursors: one for each element of shards.
+	// With stores_cursors: one for each element of shards. The answer to packed_leases omits those that have no cursor, and
+	// the id of the shard's last lease in the heartbeat.
 	Leases []*ShardLease `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	// Unless 0, another member's lease is about to end, and the next heartbeat should follow after this time.
 	NextHeartbeatMs uint32 `protobuf:"varint,3,opt,name=next_heartbeat_ms,json=nextHeartbeatMs,proto3" json:"next_heartbeat_ms,omitempty"`
@@ -500,14 +598,16 @@ type GroupAssignment struct {
 	// with replaced_process_id, which a delayed heartbeat of an earlier process cannot have.
 	OtherProcessId uint64 `protobuf:"fixed64,7,opt,name=other_process_id,json=otherProcessId,proto3" json:"other_process_id,omitempty"`
 	// The member waits for further shards, or some shard is not yet intended for any member.
-	IsIncomplete  bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// Only in the answer to packed_leases: shards is omitted, and equals that of the heartbeat.
+	HasSameShards bool `protobuf:"varint,9,opt,name=has_same_shards,json=hasSameShards,proto3" json:"has_same_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +619,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[4]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +632,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{4}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GroupAssignment) GetShards() []uint32 {
@@ -577,12 +677,20 @@ func (x *GroupAssignment) GetIsIncomplete() bool {
 	return false
 }
 
+func (x *GroupAssignment) GetHasSameShards() bool {
+	if x != nil {
+		return x.HasSameShards
+	}
+	return false
+}
+
 // When id changes, finish the shard's batches and continue from cursor, with reverted keys.
 type ShardLease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	// Set if the heartbeat did not list the lease, or had needs_leases. Empty if the shard starts with a snapshot of any root.
+	// Set if the heartbeat did not list the lease, or had needs_leases; with packed_leases, the latter only if batch_number
+	// differs from answered_batch_number. Empty if the shard starts with a snapshot of any root.
 	Cursor *string `protobuf:"bytes,4,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
 	// The shard starts with a snapshot of the root of cursor.
 	StartsSnapshot bool `protobuf:"varint,5,opt,name=starts_snapshot,json=startsSnapshot,proto3" json:"starts_snapshot,omitempty"`
@@ -594,7 +702,7 @@ type ShardLease struct {
 
 func (x *ShardLease) Reset() {
 	*x = ShardLease{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +714,7 @@ func (x *ShardLease) String() string {
 func (*ShardLease) ProtoMessage() {}
 
 func (x *ShardLease) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[5]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +727,7 @@ func (x *ShardLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLease.ProtoReflect.Descriptor instead.
 func (*ShardLease) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{5}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardLease) GetShard() uint32 {
@@ -669,7 +777,7 @@ type RecordRestoreRequest struct {
 
 func (x *RecordRestoreRequest) Reset() {
 	*x = RecordRestoreRequest{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +789,7 @@ func (x *RecordRestoreRequest) String() string {
 func (*RecordRestoreRequest) ProtoMessage() {}
 
 func (x *RecordRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[6]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +802,7 @@ func (x *RecordRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestoreRequest.ProtoReflect.Descriptor instead.
 func (*RecordRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{6}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordRestoreRequest) GetShardCounts() []uint32 {
@@ -719,7 +827,7 @@ type RecordRestoreResponse struct {
 
 func (x *RecordRestoreResponse) Reset() {
 	*x = RecordRestoreResponse{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +839,7 @@ func (x *RecordRestoreResponse) String() string {
 func (*RecordRestoreResponse) ProtoMessage() {}
 
 func (x *RecordRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[7]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +852,7 @@ func (x *RecordRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordRestoreResponse.ProtoReflect.Descriptor instead.
 func (*RecordRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{7}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{8}
 }
 
 // BlockingMember has stopped, or has not confirmed its batches, so no other member may read these shards.
@@ -758,7 +866,7 @@ type BlockingMember struct {
 
 func (x *BlockingMember) Reset() {
 	*x = BlockingMember{}
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +878,7 @@ func (x *BlockingMember) String() string {
 func (*BlockingMember) ProtoMessage() {}
 
 func (x *BlockingMember) ProtoReflect() protoreflect.Message {
-	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[8]
+	mi := &file_api_rootdiff_v1_groups_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +891,7 @@ func (x *BlockingMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockingMember.ProtoReflect.Descriptor instead.
 func (*BlockingMember) Descriptor() ([]byte, []int) {
-	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{8}
+	return file_api_rootdiff_v1_groups_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BlockingMember) GetMember() string {
@@ -813,7 +921,7 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12\x15\n" +
 	"\x06run_id\x18\x06 \x01(\tR\x05runId\"\x18\n" +
-	"\x16ConfirmCursorsResponse\"\xfe\x06\n" +
+	"\x16ConfirmCursorsResponse\"\xbe\a\n" +
 	"\x0eGroupHeartbeat\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1a\n" +
 	"\bprefixes\x18\x02 \x03(\fR\bprefixes\x12\x16\n" +
@@ -845,7 +953,14 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\x13defers_confirmation\x18\x19 \x01(\bR\x12defersConfirmation\x12\x1f\n" +
 	"\vidle_shards\x18( \x03(\rR\n" +
 	"idleShards\x12)\n" +
-	"\x10idle_generations\x18) \x03(\x04R\x0fidleGenerationsJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xc7\x01\n" +
+	"\x10idle_generations\x18) \x03(\x04R\x0fidleGenerations\x12>\n" +
+	"\rpacked_leases\x18\x1b \x01(\v2\x19.rootdiff.v1.PackedLeasesR\fpackedLeasesJ\x04\b\x14\x10\x15J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0eJ\x04\b\x0f\x10\x10\"\xc0\x01\n" +
+	"\fPackedLeases\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x1b\n" +
+	"\tid_deltas\x18\x02 \x03(\x12R\bidDeltas\x12/\n" +
+	"\x13delivered_positions\x18\x03 \x03(\x04R\x12deliveredPositions\x124\n" +
+	"\x16answered_batch_numbers\x18\x04 \x03(\x04R\x14answeredBatchNumbers\x12\x14\n" +
+	"\x05flags\x18\x05 \x01(\fR\x05flags\"\xfb\x01\n" +
 	"\tHeldLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12-\n" +
@@ -853,14 +968,16 @@ const file_api_rootdiff_v1_groups_proto_rawDesc = "" +
 	"\bis_ended\x18\x04 \x01(\bR\aisEnded\x12 \n" +
 	"\fis_caught_up\x18\x05 \x01(\bR\n" +
 	"isCaughtUp\x12(\n" +
-	"\x10has_failed_batch\x18\x06 \x01(\bR\x0ehasFailedBatch\"\xa9\x02\n" +
+	"\x10has_failed_batch\x18\x06 \x01(\bR\x0ehasFailedBatch\x122\n" +
+	"\x15answered_batch_number\x18\a \x01(\x04R\x13answeredBatchNumber\"\xd1\x02\n" +
 	"\x0fGroupAssignment\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12/\n" +
 	"\x06leases\x18\x02 \x03(\v2\x17.rootdiff.v1.ShardLeaseR\x06leases\x12*\n" +
 	"\x11next_heartbeat_ms\x18\x03 \x01(\rR\x0fnextHeartbeatMs\x12F\n" +
 	"\x10blocking_members\x18\x06 \x03(\v2\x1b.rootdiff.v1.BlockingMemberR\x0fblockingMembers\x12(\n" +
 	"\x10other_process_id\x18\a \x01(\x06R\x0eotherProcessId\x12#\n" +
-	"\ris_incomplete\x18\b \x01(\bR\fisIncompleteJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x01\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12&\n" +
+	"\x0fhas_same_shards\x18\t \x01(\bR\rhasSameShardsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\xac\x01\n" +
 	"\n" +
 	"ShardLease\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
@@ -894,33 +1011,35 @@ func file_api_rootdiff_v1_groups_proto_rawDescGZIP() []byte {
 	return file_api_rootdiff_v1_groups_proto_rawDescData
 }
 
-var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_rootdiff_v1_groups_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_rootdiff_v1_groups_proto_goTypes = []any{
 	(*ConfirmCursorsRequest)(nil),  // 0: rootdiff.v1.ConfirmCursorsRequest
 	(*ConfirmCursorsResponse)(nil), // 1: rootdiff.v1.ConfirmCursorsResponse
 	(*GroupHeartbeat)(nil),         // 2: rootdiff.v1.GroupHeartbeat
-	(*HeldLease)(nil),              // 3: rootdiff.v1.HeldLease
-	(*GroupAssignment)(nil),        // 4: rootdiff.v1.GroupAssignment
-	(*ShardLease)(nil),             // 5: rootdiff.v1.ShardLease
-	(*RecordRestoreRequest)(nil),   // 6: rootdiff.v1.RecordRestoreRequest
-	(*RecordRestoreResponse)(nil),  // 7: rootdiff.v1.RecordRestoreResponse
-	(*BlockingMember)(nil),         // 8: rootdiff.v1.BlockingMember
+	(*PackedLeases)(nil),           // 3: rootdiff.v1.PackedLeases
+	(*HeldLease)(nil),              // 4: rootdiff.v1.HeldLease
+	(*GroupAssignment)(nil),        // 5: rootdiff.v1.GroupAssignment
+	(*ShardLease)(nil),             // 6: rootdiff.v1.ShardLease
+	(*RecordRestoreRequest)(nil),   // 7: rootdiff.v1.RecordRestoreRequest
+	(*RecordRestoreResponse)(nil),  // 8: rootdiff.v1.RecordRestoreResponse
+	(*BlockingMember)(nil),         // 9: rootdiff.v1.BlockingMember
 }
 var file_api_rootdiff_v1_groups_proto_depIdxs = []int32{
-	3, // 0: rootdiff.v1.GroupHeartbeat.leases:type_name -> rootdiff.v1.HeldLease
-	5, // 1: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
-	8, // 2: rootdiff.v1.GroupAssignment.blocking_members:type_name -> rootdiff.v1.BlockingMember
-	0, // 3: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
-	2, // 4: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
-	6, // 5: rootdiff.v1.Groups.RecordRestore:input_type -> rootdiff.v1.RecordRestoreRequest
-	1, // 6: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
-	4, // 7: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
-	7, // 8: rootdiff.v1.Groups.RecordRestore:output_type -> rootdiff.v1.RecordRestoreResponse
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: rootdiff.v1.GroupHeartbeat.leases:type_name -> rootdiff.v1.HeldLease
+	3, // 1: rootdiff.v1.GroupHeartbeat.packed_leases:type_name -> rootdiff.v1.PackedLeases
+	6, // 2: rootdiff.v1.GroupAssignment.leases:type_name -> rootdiff.v1.ShardLease
+	9, // 3: rootdiff.v1.GroupAssignment.blocking_members:type_name -> rootdiff.v1.BlockingMember
+	0, // 4: rootdiff.v1.Groups.ConfirmCursors:input_type -> rootdiff.v1.ConfirmCursorsRequest
+	2, // 5: rootdiff.v1.Groups.RenewMembership:input_type -> rootdiff.v1.GroupHeartbeat
+	7, // 6: rootdiff.v1.Groups.RecordRestore:input_type -> rootdiff.v1.RecordRestoreRequest
+	1, // 7: rootdiff.v1.Groups.ConfirmCursors:output_type -> rootdiff.v1.ConfirmCursorsResponse
+	5, // 8: rootdiff.v1.Groups.RenewMembership:output_type -> rootdiff.v1.GroupAssignment
+	8, // 9: rootdiff.v1.Groups.RecordRestore:output_type -> rootdiff.v1.RecordRestoreResponse
+	7, // [7:10] is the sub-list for method output_type
+	4, // [4:7] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_rootdiff_v1_groups_proto_init() }
@@ -928,14 +1047,14 @@ func file_api_rootdiff_v1_groups_proto_init() {
 	if File_api_rootdiff_v1_groups_proto != nil {
 		return
 	}
-	file_api_rootdiff_v1_groups_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_rootdiff_v1_groups_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_rootdiff_v1_groups_proto_rawDesc), len(file_api_rootdiff_v1_groups_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,8 @@ const (
 	maxMembersPerGroup = 10_000
 	// saveInterval is how long a cursor that only a heartbeat has confirmed may stay unreplicated.
 	saveInterval = 5 * wire.GroupLeaseDuration
+	// maxDueCursorCount bounds the periodic part of one TakeChanges, for whose replication the heartbeats wait. One group may exceed it.
+	maxDueCursorCount = 8192
 )
 
 // Coordinator holds every group during one term of metadata leadership. It is not safe for concurrent use.
@@ -306,13 +308,15 @@ func (c *Coordinator) RecordGenerations(generations []uint64, now time.Time) {
 	c.generations.addSample(now, generations)
 }
 
-// TakeChanges returns the removals, lease transitions and confirmations since the last call. With isPeriodic it adds the groups whose
-// heartbeats are due. The caller must replicate them in order and before any later ones, or else stop using the coordinator.
+// TakeChanges returns the removals, lease transitions and confirmations since the last call. With isPeriodic it adds groups whose
+// heartbeats are due, up to maxDueCursorCount. The caller must replicate them in order and before any later ones, or else stop using the coordinator.
 func (c *Coordinator) TakeChanges(isPeriodic bool, now time.Time) (changes []*peerpb.GroupChange) {
 	changes, c.removals = c.removals, nil
+	dueCursorCount := 0
 	for _, g := range c.groups {
-		isDue := isPeriodic && g.contactAt.After(g.savedContactAt) && now.Sub(g.savedContactAt) >= saveInterval
+		isDue := isPeriodic && dueCursorCount < maxDueCursorCount && g.isSaveDue(now)
 		if isDue {
+			dueCursorCount += len(g.states)
 			maps.DeleteFunc(g.keepAlives, func(_ string, confirmedAt time.Time) bool { return now.Sub(confirmedAt) >= wire.GroupLeaseDuration })
 			maps.DeleteFunc(g.runHashes, func(id string, _ uint64) bool { return g.members[id] == nil })
 			maps.DeleteFunc(g.endedProcesses, func(_ uint64, endedAt time.Time) bool { return now.Sub(endedAt) >= wire.GroupStallTimeout })
@@ -328,4 +332,19 @@ func (c *Coordinator) TakeChanges(isPeriodic bool, now time.Time) (changes []*pe
 		changes = append(changes, g.takeChange(isDue, now))
 	}
 	return changes
+}
+
+func (g *group) isSaveDue(now time.Time) bool {
+	return g.contactAt.After(g.savedContactAt) && now.Sub(g.savedContactAt) >= saveInterval
+}
+
+// countDueSaves returns the number of periodic calls of TakeChanges that suffice for the groups that are due now.
+func (c *Coordinator) countDueSaves(now time.Time) int {
+	cursorCount := 0
+	for _, g := range c.groups {
+		if g.isSaveDue(now) {
+			cursorCount += len(g.states)
+		}
+	}
+	return cursorCount/maxDueCursorCount + 1
 }

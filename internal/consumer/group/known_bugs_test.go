@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
@@ -30,28 +29,6 @@ func TestMigrationKeepsTheCursorThatWasConfirmedLongAfterACrash(t *testing.T) {
 		violation = fmt.Errorf("expected the confirmed generation 100, actual %d", getOldestGeneration(actual))
 	}
 	knownbug.ExpectFailure(t, "combined-7", violation)
-}
-
-func TestIdleMemberReceivesUnderFourKilobytesPerSecond(t *testing.T) {
-	const shardCount, maxBytesPerSecond, secondCount = 512, 4000, 4
-	h := newHarness(t, shardCount)
-	member := h.startProcess("idle", false)
-	h.runProcesses(2*time.Second, member)
-	byteCount := 0
-	for range secondCount * time.Second / wire.GroupHeartbeatInterval {
-		h.runProcesses(wire.GroupHeartbeatInterval)
-		heartbeat := member.buildHeartbeat()
-		require.Len(t, heartbeat.Leases, shardCount)
-		result := h.sendRequest(heartbeat)
-		require.NoError(t, result.Err)
-		member.adoptAnswer(heartbeat, result.Assignment)
-		byteCount += proto.Size(result.Assignment)
-	}
-	var violation error
-	if actual := byteCount / secondCount; actual >= maxBytesPerSecond {
-		violation = fmt.Errorf("expected assignments of under %d bytes per second, actual %d", maxBytesPerSecond, actual)
-	}
-	knownbug.ExpectFailure(t, "fleet-10", violation)
 }
 
 func TestClosedStreamDoesNotEvictItsSuccessor(t *testing.T) {

@@ -245,7 +245,8 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 			}
 		}
 	}
-	held := indexLeases(heartbeat)
+	held, leases := indexLeases(heartbeat), make([]rootdiffv1.ShardLease, len(indexes))
+	assignment.Leases, assignment.Shards = slices.Grow(assignment.Leases, len(indexes)), slices.Grow(assignment.Shards, len(indexes))
 	for _, index := range indexes {
 		state := g.states[index]
 		if state.hasUnknownHolder() {
@@ -260,8 +261,11 @@ func (g *group) grantLeases(heartbeat *rootdiffv1.GroupHeartbeat, indexes []int,
 			}
 			g.startLease(state, heartbeat, now)
 		}
-		lease := &rootdiffv1.ShardLease{Shard: state.Shard, Id: state.LeaseId}
-		if heartbeat.NeedsLeases || held.findLease(state) == nil {
+		lease := &leases[len(assignment.Leases)]
+		lease.Shard, lease.Id = state.Shard, state.LeaseId
+		// Within one lease, the batch number determines the cursor.
+		known := held.findLease(state)
+		if known == nil || heartbeat.NeedsLeases && (heartbeat.PackedLeases == nil || known.AnsweredBatchNumber != state.CursorBatchNumber) {
 			lease.Cursor = proto.String(replacePrefixes(state.Cursor, heartbeat.Prefixes))
 			lease.StartsSnapshot, lease.BatchNumber = state.StartsSnapshot, state.CursorBatchNumber
 		}

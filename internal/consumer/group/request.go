@@ -63,7 +63,11 @@ func ValidateHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, topology *rootdiffv
 		valid.NeedsLeases, valid.IsLast = heartbeat.NeedsLeases, heartbeat.IsLast
 	}
 	shardLimit := getShardLimit(topology)
-	err := cmp.Or(checkCursorBytes(valid, heartbeat.Cursors, topology), wire.CheckSize("lease count", len(heartbeat.Leases), maxLeasesPerShard*int(shardLimit)))
+	err := cmp.Or(checkCursorBytes(valid, heartbeat.Cursors, topology),
+		wire.CheckSize("lease count", len(heartbeat.Leases)+len(heartbeat.PackedLeases.GetShards()), maxLeasesPerShard*int(shardLimit)))
+	if err == nil {
+		valid.PackedLeases, err = wire.ClonePackedLeases(heartbeat)
+	}
 	if err == nil && len(heartbeat.Shards) > 0 {
 		valid.Shards, err = wire.SelectShards(heartbeat.Shards, shardLimit)
 	}

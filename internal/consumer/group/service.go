@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,9 @@ const (
 	maxEntryBytes = 2 << 20
 	// maxProblemCount bounds the blocking members that the status of the cluster names.
 	maxProblemCount = 16
+	// maxQueueTime is the wait for the coordinator after which heartbeats are refused. Their save waits in the same queue twice,
+	// so their members would no longer get the answers.
+	maxQueueTime = wire.GroupHeartbeatTimeout / 4
 	// removalTimeout bounds the wait of a removal for the standby site.
 	removalTimeout = 5 * time.Second
 )
@@ -34,11 +38,20 @@ type Service struct {
 	leader        metadata.Leader
 	listCommitted func() []*peerpb.GroupRecord
 	clock         metadata.Clock
-	// saveMutex keeps the changes in order, and lets concurrent callers share a commit. It precedes mutex.
-	saveMutex sync.Mutex
+	// saveSemaphore has one slot, and keeps the changes in order. It precedes mutex.
+	saveSemaphore chan struct{}
+	// nextSave, unless nil, has not yet taken its changes.
+	nextSave atomic.Pointer[sharedSave]
 
 	mutex       sync.Mutex // Guards coordinator.
 	coordinator *Coordinator
+}
+
+// sharedSave is one call of saveChanges for all the answers that precede it. The results are set when done closes.
+type sharedSave struct {
+	done         chan struct{}
+	hasCommitted bool
+	err          error
 }
 
 // NewService starts a term, which ends with term. listCommitted returns the records of this node's Table, and bound is this node's.
@@ -48,7 +61,7 @@ func NewService(term context.Context, leader metadata.Leader, listCommitted func
 	clock := metadata.NewClock(bound.GetUnixMs(now), now)
 	coordinator := NewCoordinator(records, getForcedVersion(leader.GetState()), clock.GetOrigin())
 	coordinator.isUnconfirmed = true // An earlier term may have ended before it saved the effects of the confirmation, so runLocked repeats them.
-	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: coordinator}
+	return &Service{term: term, leader: leader, listCommitted: listCommitted, clock: clock, coordinator: coordinator, saveSemaphore: make(chan struct{}, 1)}
 }
 
 // getForcedVersion ignores a recovery before format version 5. No record accounts for it, although the groups have run since.
@@ -75,10 +88,20 @@ func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHea
 	topology := &rootdiffv1.Topology{ShardCount: state.Config.ShardCount, FormerShardCounts: state.FormerShardCounts, RecoveryGenerations: metadata.ListRecoveryGenerations(state)}
 	var results []Result
 	ids := listGroupIDs(request.Heartbeats)
+	for _, heartbeat := range request.Heartbeats {
+		wire.UnpackHeartbeat(heartbeat)
+	}
+	queuedAt, queueTime := time.Now(), time.Duration(0)
 	s.runLocked(func(now time.Time) {
+		if queueTime = time.Since(queuedAt); queueTime > maxQueueTime {
+			return
+		}
 		s.coordinator.standbyIndex = s.leader.GetStandbyIndex()
 		results = s.coordinator.applyHeartbeats(request.Heartbeats, ids, topology, now)
 	})
+	if queueTime > maxQueueTime {
+		return nil, apierror.New(apierror.Overloaded, "the heartbeats have waited %s for the coordinator, expected at most %s", queueTime.Round(time.Millisecond), maxQueueTime)
+	}
 	if slices.ContainsFunc(results, func(result Result) bool { return result.NeedsQuorum }) {
 		if err := s.commitAnswers(ctx); err != nil {
 			return nil, err
@@ -86,6 +109,7 @@ func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHea
 	}
 	response := &peerpb.GroupAssignments{Results: make([]*peerpb.GroupResult, len(results))}
 	for index, result := range results {
+		wire.PackAssignment(request.Heartbeats[index], result.Assignment)
 		response.Results[index] = &peerpb.GroupResult{Assignment: result.Assignment}
 		if result.Err != nil {
 			refusal := apierror.Convert(result.Err)
@@ -97,17 +121,32 @@ func (s *Service) CoordinateGroups(ctx context.Context, request *peerpb.GroupHea
 
 // commitAnswers returns nil once all earlier changes are replicated, and a quorum has confirmed this leader.
 func (s *Service) commitAnswers(ctx context.Context) error {
-	hasCommitted, err := s.saveChanges(false)
-	if hasCommitted || err != nil {
-		return err
+	save := s.joinNextSave()
+	<-save.done
+	if save.hasCommitted || save.err != nil {
+		return save.err
 	}
 	return s.leader.ConfirmLeadership(ctx)
 }
 
-// saveChanges fails only at the end of the term.
+// joinNextSave runs the next save unless another caller does. So each waits for the running save and one more, however many wait.
+func (s *Service) joinNextSave() *sharedSave {
+	save := &sharedSave{done: make(chan struct{})}
+	for !s.nextSave.CompareAndSwap(nil, save) {
+		if other := s.nextSave.Load(); other != nil {
+			return other
+		}
+	}
+	defer close(save.done)
+	s.saveSemaphore <- struct{}{}
+	defer func() { <-s.saveSemaphore }()
+	s.nextSave.Store(nil)
+	save.hasCommitted, save.err = s.saveChanges(false)
+	return save
+}
+
+// saveChanges requires saveSemaphore, and fails only at the end of the term.
 func (s *Service) saveChanges(isPeriodic bool) (hasCommitted bool, _ error) {
-	s.saveMutex.Lock()
-	defer s.saveMutex.Unlock()
 	var changes []*peerpb.GroupChange
 	s.runLocked(func(now time.Time) { changes = s.coordinator.TakeChanges(isPeriodic, now) })
 	for len(changes) > 0 {
@@ -133,7 +172,17 @@ func (s *Service) RunRound() {
 	if generations := metadata.ListGenerations(s.leader); len(generations) > 0 {
 		s.runLocked(func(now time.Time) { s.coordinator.RecordGenerations(generations, now) })
 	}
-	_, _ = s.saveChanges(true) // The term has ended.
+	var saveCount int
+	s.runLocked(func(now time.Time) { saveCount = s.coordinator.countDueSaves(now) })
+	// Groups that have started together are due together. Heartbeats are answered between the saves.
+	for range saveCount {
+		s.saveSemaphore <- struct{}{}
+		_, err := s.saveChanges(true)
+		<-s.saveSemaphore
+		if err != nil {
+			return // The term has ended.
+		}
+	}
 }
 
 // ListConsumers returns the groups in any order, without their holds and expiry.

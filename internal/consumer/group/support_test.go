@@ -1,6 +1,7 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type harness struct {
 	processCount  uint64
 	entryCount    int
 	forcedVersion uint64
+	// assignmentByteCount is the encoded size of all answers.
+	assignmentByteCount int
 }
 
 func newHarness(t *testing.T, shardCount uint32) *harness {
@@ -75,12 +78,20 @@ func (h *harness) saveChanges(isPeriodic bool) {
 	}
 }
 
-// applyRequest replicates nothing.
+// applyRequest packs the messages as the Go client and a Service do, and replicates nothing.
 func (h *harness) applyRequest(request *rootdiffv1.GroupHeartbeat) Result {
 	request.Group = groupName
-	valid, err := ValidateHeartbeat(request, h.topology)
+	request.Shards = slices.Compact(slices.Sorted(slices.Values(request.Shards)))
+	valid, err := ValidateHeartbeat(wire.PackHeartbeat(request), h.topology)
 	require.NoError(h, err)
-	return h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{valid}, h.topology, h.now)[0]
+	wire.UnpackHeartbeat(valid)
+	result := h.coordinator.ApplyHeartbeats([]*rootdiffv1.GroupHeartbeat{valid}, h.topology, h.now)[0]
+	if result.Assignment != nil {
+		wire.PackAssignment(valid, result.Assignment)
+		h.assignmentByteCount += proto.Size(result.Assignment)
+		wire.UnpackAssignment(request, result.Assignment)
+	}
+	return result
 }
 
 func (h *harness) sendRequest(request *rootdiffv1.GroupHeartbeat) Result {

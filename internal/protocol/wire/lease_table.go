@@ -69,9 +69,13 @@ type LeaseTable struct {
 // AddToHeartbeat lists the leases in heartbeat. It adds the cursor of each ended one and, with NeedsLeases, each that the last answer lacked.
 // If isDeferred, it only repeats what the consumer has confirmed.
 func (t *LeaseTable) AddToHeartbeat(heartbeat *rootdiffv1.GroupHeartbeat, isDeferred bool) {
+	held := make([]rootdiffv1.HeldLease, 0, len(t.ended)+max(len(t.active), len(t.granted)))
+	heartbeat.Leases = slices.Grow(heartbeat.Leases, cap(held))
 	addLease := func(lease *Lease, isEnded bool) {
-		heartbeat.Leases = append(heartbeat.Leases, &rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID,
-			DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded, IsCaughtUp: lease.IsCaughtUp, HasFailedBatch: lease.hasFailedBatch})
+		held = append(held, rootdiffv1.HeldLease{Shard: lease.Position.Shard, Id: lease.Position.LeaseID,
+			DeliveredPosition: lease.deliveredBatchNumber, IsEnded: isEnded, IsCaughtUp: lease.IsCaughtUp, HasFailedBatch: lease.hasFailedBatch,
+			AnsweredBatchNumber: lease.answeredBatchNumber})
+		heartbeat.Leases = append(heartbeat.Leases, &held[len(held)-1])
 		applied := lease.Position
 		if isDeferred {
 			applied = lease.stored
@@ -146,6 +150,9 @@ func (t *LeaseTable) EndLeases() {
 	t.granted = nil
 	t.ActivateLeases()
 }
+
+// IsGranted reports whether the last answer had lease.
+func (t *LeaseTable) IsGranted(lease *Lease) bool { return t.granted[lease.Position.Shard] == lease }
 
 // GetLease returns the active lease of shard, or nil.
 func (t *LeaseTable) GetLease(shard uint32) *Lease { return t.active[shard] }
