@@ -205,7 +205,7 @@ func (c *Client) resetSilentConnection(address string, connection *grpc.ClientCo
 // closeUnreachableConnection follows a failed request to a node that the client will not need again soon. gRPC
 // would redial for seconds, while the next request goes to yet another node.
 func (c *Client) closeUnreachableConnection(address string, connection *grpc.ClientConn) {
-	if connection.GetState() == connectivity.TransientFailure {
+	if c.pool.IsUnreachable(address, connection) {
 		c.pool.Reset(address, connection)
 	}
 }

@@ -31,13 +31,17 @@ type pooledConnection struct {
 	dial    Dialer
 	// socket is the latest result of dial.
 	socket atomic.Pointer[net.Conn]
+	// hasFailedDial is true from the failure of a dial until the start of the next.
+	hasFailedDial atomic.Bool
 }
 
 func (c *pooledConnection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
 	if previous := c.getSocket(); previous != nil && c.GetState() == connectivity.TransientFailure {
 		RejectSocket(address, previous) // Its handshake has failed, or a later dial.
 	}
+	c.hasFailedDial.Store(false)
 	connection, err := c.dial(ctx, address)
+	c.hasFailedDial.Store(err != nil)
 	// The kernel would keep sending the data of a closed socket, also after the process has exited. An abandoned
 	// write could then overwrite a later one, such as that of the restarted program.
 	tcpConnection, isTCP := connection.(interface{ SetLinger(seconds int) error })
@@ -114,6 +118,15 @@ func (p *Pool) GetSocket(address string) net.Conn {
 		return nil
 	}
 	return connection.getSocket()
+}
+
+// IsUnreachable reports whether the last attempt to connect connection, which Get returned for address, has failed.
+func (p *Pool) IsUnreachable(address string, connection *grpc.ClientConn) bool {
+	p.mutex.Lock()
+	pooled := p.connections[address]
+	p.mutex.Unlock()
+	// gRPC fails the waiting calls before it changes the state.
+	return pooled != nil && pooled.ClientConn == connection && pooled.hasFailedDial.Load() || connection.GetState() == connectivity.TransientFailure
 }
 
 // GetDialLimiter returns the limiter of the pool's redials.
