@@ -40,6 +40,8 @@ type Options struct {
 	// HTTPShare is negative for the workload's.
 	HTTPShare    float64
 	OverloadRate float64
+	// OverloadTimeout is the deadline, from its scheduled send, of a request at OverloadRate.
+	OverloadTimeout time.Duration
 	// HasUniformBacklog ignores KeyDistribution in the unscheduled writes. It has no flag.
 	HasUniformBacklog bool
 	HistoryMultiple   int
@@ -101,6 +103,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&o.SinkRate, "sink-rate", 10_000, "peak: changes per second that each sink consumer applies; 0 leaves them out")
 	flags.Float64Var(&o.HTTPShare, "http-displays", -1, "fraction of the displays that follow over HTTP; -1 is 0.1 in storm and otherwise 0")
 	flags.Float64Var(&o.OverloadRate, "overload-rate", 0, "peak: offer this many writes per second, such as twice the capacity, between two periods at --rate")
+	flags.DurationVar(&o.OverloadTimeout, "overload-timeout", 900*time.Millisecond, "peak: timeout of the requests at --overload-rate")
 	flags.IntVar(&o.HistoryMultiple, "history-multiple", 10, "catch-up: repeat with this many times the writes; 0 skips it")
 	flags.StringSliceVar(&o.Faults, "faults", faultNames, "failover: the faults to inject")
 	flags.IntVar(&o.Hours, "hours", 1, "real-size: hours of writes that age the shards; beyond 24, history expires")
@@ -147,6 +150,7 @@ func (o *Options) validate() error {
 		{"sink-rate", o.SinkRate, 0, 1e8},
 		{"peak-rate", o.PeakRate, 0, 1e8},
 		{"overload-rate", o.OverloadRate, 0, 1e8},
+		{"overload-timeout in seconds", o.OverloadTimeout.Seconds(), 0, 3600},
 		{"nodes", float64(o.NodeCount), 0, 2000},
 		{"zones", float64(o.ZoneCount), 0, 2000},
 		{"shards", float64(o.ShardCount), 0, wire.MaxShardCount},

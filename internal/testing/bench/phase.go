@@ -112,7 +112,7 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 	} else if directory != "" && spec.IsMain {
 		profiler.Go(func() error { return r.captureProfiles(ctx, directory) })
 	}
-	startUs, err := r.switchLoad(LoadRequest{phase.index, cmp.Or(spec.OverloadRate, r.rate), spec.OverloadRate > 0})
+	startUs, err := r.switchLoad(LoadRequest{phase.index, cmp.Or(spec.OverloadRate, r.rate), spec.OverloadRate > 0, r.options.OverloadTimeout})
 	if err != nil {
 		return errors.Join(err, profiler.Wait())
 	}

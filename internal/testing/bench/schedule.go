@@ -24,8 +24,6 @@ const (
 	clockInterval = 128
 	// maxOverrunUs is how long after a segment's end a writer still sends what the segment scheduled.
 	maxOverrunUs = 5_000_000
-	// overloadTimeoutUs is the deadline, from its scheduled send, of a request in an overload.
-	overloadTimeoutUs = 900_000
 	// writesPerRead adds 5% gets to traffic that has them.
 	writesPerRead = 20
 	// The rate is burstFactor times as high for burstUs in the middle of each burstPeriodUs.
@@ -38,8 +36,9 @@ type LoadRequest struct {
 	Phase phaseIndex
 	// Rate is the mean number of writes per second, of all workers together.
 	Rate float64
-	// IsOverload gives the requests a deadline, and lets them fail.
-	IsOverload bool
+	// IsOverload gives the requests a deadline, OverloadTimeout after their scheduled send, and lets them fail.
+	IsOverload      bool
+	OverloadTimeout time.Duration
 }
 
 // loadSegment is a part of an open-loop schedule: Poisson arrivals that do not wait for the store.
@@ -85,7 +84,7 @@ func (p *writerPool) limitRequest(ctx context.Context, segment *loadSegment, sch
 	if !segment.IsOverload {
 		return ctx, func() {}
 	}
-	return context.WithDeadline(ctx, p.origin.Add(time.Duration(scheduledUs+overloadTimeoutUs)*time.Microsecond))
+	return context.WithDeadline(ctx, p.origin.Add(time.Duration(scheduledUs)*time.Microsecond+segment.OverloadTimeout))
 }
 
 // sendSchedule sends segment and its successors, and waits for the outcome of every request.
@@ -157,7 +156,7 @@ func (w *writer) sendSegment(ctx context.Context, segment *loadSegment) {
 	for scheduleNext(); ctx.Err() == nil; {
 		nowUs, endUs := pool.getTimeUs(), segment.endUs.Load()
 		// A full client buffer has blocked the writer beyond these writes' deadline.
-		for ; segment.IsOverload && int64(scheduledUs) < min(nowUs-overloadTimeoutUs, endUs); scheduleNext() {
+		for ; segment.IsOverload && int64(scheduledUs) < min(nowUs-segment.OverloadTimeout.Microseconds(), endUs); scheduleNext() {
 			unsentCount++
 		}
 		if int64(scheduledUs) >= endUs || nowUs > endUs+maxOverrunUs {
