@@ -59,7 +59,9 @@ type exchange struct {
 	err   *Error     // Set once, when the stream fails.
 	// Writers hand over their batches only when a message is built, so batches grow until then.
 	queuedWriters []queuedWriter
-	queuedReads   []*readCall
+	// hasUncertainWriters is true if one with isUncertain was queued since the last message was built.
+	hasUncertainWriters bool
+	queuedReads         []*readCall
 	// sentWrites, in the order of their IDs, and sentReads have the requests that are not answered.
 	sentWrites    []sentWrites
 	sentReads     map[uint64]*readCall
@@ -96,7 +98,7 @@ func (e *exchange) enqueue(writer *queuedWriter, read *readCall) *Error {
 	err, wasEmpty := e.err, len(e.queuedWriters)+len(e.queuedReads) == 0
 	e.idleTickCount, e.isPrimary = 0, e.lane == writeLane || e.lane == pageLane && !read.isFallback
 	if err == nil && writer != nil {
-		e.queuedWriters = append(e.queuedWriters, *writer)
+		e.queuedWriters, e.hasUncertainWriters = append(e.queuedWriters, *writer), e.hasUncertainWriters || writer.isUncertain
 	} else if err == nil {
 		e.queuedReads = append(e.queuedReads, read)
 	}
@@ -227,6 +229,12 @@ func (e *exchange) getDeadlineLimits(now time.Duration) deadlineLimits {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return e.window.getDeadlineLimits(now)
+}
+
+func (e *exchange) recordLateRefusal(now, timeout time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.window.recordLateRefusal(now, timeout)
 }
 
 func (e *exchange) runReceiver(stream grpc.BidiStreamingClient[rootdiffv1.Requests, rootdiffv1.Responses]) {

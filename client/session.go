@@ -155,7 +155,7 @@ func (w *shardWriter) refuseOldest(err *Error) {
 	var singles []*writeBatch
 	for pending, packed := range batch.iterateLive {
 		single := w.cluster.client.batches.take(batch.ordinal, getMonotonicTime())
-		single.data, single.isClosed = append(single.data, packed...), true
+		single.data, single.isClosed, single.timeout = append(single.data, packed...), true, batch.timeout
 		w.chargeBytes(single.record(pending))
 		singles = append(singles, single)
 	}
@@ -244,7 +244,9 @@ func (w *shardWriter) handleTick(now time.Duration) {
 		w.failAllAttempts(apierror.New(apierror.Unavailable, "node %d did not answer within %s", w.nodeID, attemptTimeout), true)
 	}
 	if w.isScheduled && w.stream != nil {
-		w.refuseLateWrites(now, w.stream.getDeadlineLimits(now))
+		if timeout := w.refuseLateWrites(now, w.stream.getDeadlineLimits(now)); timeout > 0 {
+			w.stream.recordLateRefusal(now, timeout)
+		}
 	}
 	for _, batch := range w.queue {
 		if batch.earliestDeadline <= now {
@@ -269,9 +271,18 @@ func (w *shardWriter) abandonUntil(batch *writeBatch, lastDeadline time.Duration
 
 var errTooLate = fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "the shard's node is congested, and would not answer the write before its deadline"), context.DeadlineExceeded)
 
+// getLateError keeps the node's reason for refusing the last attempt.
+func (w *shardWriter) getLateError(batch *writeBatch) error {
+	if w.lastError != nil && w.lastError.Code == apierror.Overloaded {
+		return w.newAbandonError(batch, context.DeadlineExceeded)
+	}
+	return errTooLate
+}
+
 // refuseLateWrites fails the unsent writes whose deadline has passed or is within limits; see writeWindow. Unless it is infeasible, a batch
 // first waits for a third of its timeout, so that a brief congestion does not refuse every write with a short one.
-func (w *shardWriter) refuseLateWrites(now time.Duration, limits deadlineLimits) {
+// It returns the longest timeout of the batches of which limits has refused a write, or 0.
+func (w *shardWriter) refuseLateWrites(now time.Duration, limits deadlineLimits) (refusedTimeout time.Duration) {
 	// At least the first inFlightCount batches have a sequence, and they are not in the cache.
 	for _, batch := range w.queue[w.inFlightCount:] {
 		// A process that is short of CPU can reach a write after its deadline, but before the monitor does.
@@ -280,12 +291,14 @@ func (w *shardWriter) refuseLateWrites(now time.Duration, limits deadlineLimits)
 		}
 		lastDeadline := max(limits.infeasible, min(limits.risky, now+2*(now-batch.createdAt)))
 		if batch.sequence == 0 && batch.earliestDeadline <= lastDeadline {
-			w.abandonUntil(batch, lastDeadline, errTooLate)
+			w.abandonUntil(batch, lastDeadline, w.getLateError(batch))
+			refusedTimeout = max(refusedTimeout, batch.timeout)
 		}
 	}
 	if w.hasAbandoned {
 		w.discardAbandoned()
 	}
+	return refusedTimeout
 }
 
 // abort fails every write because the cluster is closed.

@@ -112,7 +112,7 @@ func (w *shardWriter) checkOpen() error {
 func (w *shardWriter) enqueue(operations []Operation, option *WriteOption, pending transaction, now time.Duration) {
 	batch := w.getOpenBatch(sumOperationBytes(operations), now)
 	batch.data = option.appendTransaction(batch.data, operations)
-	w.recordTransaction(batch, pending)
+	w.recordTransaction(batch, pending, now)
 }
 
 // getOpenBatch returns the batch of an open writer that takes a transaction of about byteCount bytes, which was issued at now.
@@ -128,9 +128,9 @@ func (w *shardWriter) getOpenBatch(byteCount int, now time.Duration) (batch *wri
 	return batch
 }
 
-// recordTransaction follows the addition of pending's packed form to batch.
-func (w *shardWriter) recordTransaction(batch *writeBatch, pending transaction) {
-	batch.isClosed = len(batch.data) >= batchBytes
+// recordTransaction follows the addition of pending's packed form, which was issued at now, to batch.
+func (w *shardWriter) recordTransaction(batch *writeBatch, pending transaction, now time.Duration) {
+	batch.isClosed, batch.timeout = len(batch.data) >= batch.getSizeLimit(now), min(batch.timeout, pending.deadline-now)
 	w.chargeBytes(batch.record(pending))
 	w.cluster.checkWritersBy(pending.deadline)
 	if pending.waiter == nil {
@@ -186,7 +186,7 @@ func (w *shardWriter) schedule() {
 		w.stream, err = w.cluster.selectExchange(w.shard, w.leaderID, w.cluster.getIndexAfter(w.shard, w.nodeID), writeLane)
 	}
 	if err == nil {
-		w.nodeID, err = w.stream.node.id, w.stream.enqueue(&queuedWriter{w, batch, batch.data[:min(len(batch.data), maxPrefetchedBytes)]}, nil)
+		w.nodeID, err = w.stream.node.id, w.stream.enqueue(&queuedWriter{w, batch, batch.data[:min(len(batch.data), maxPrefetchedBytes)], batch.sequence != 0}, nil)
 	}
 	if err == errIdleStream {
 		// No attempt was in flight, and the leader is still the best guess.
@@ -209,8 +209,9 @@ func (w *shardWriter) appendWrites(message *writeMessage) {
 		return
 	}
 	w.isScheduled = false
-	w.refuseLateWrites(message.sentAt, message.limits)
-	for batch := w.getNextBatch(); batch != nil && len(message.packed) < messageBytes; batch = w.getNextBatch() {
+	message.refusedTimeout = max(message.refusedTimeout, w.refuseLateWrites(message.sentAt, message.limits))
+	maxBytes := min(len(message.packed)+message.turnBytes, messageBytes)
+	for batch := w.getNextBatch(); batch != nil && len(message.packed) < maxBytes; batch = w.getNextBatch() {
 		if batch.sequence == 0 {
 			w.assignSequence(batch, message.wallTime)
 		} else if batch.isFence {

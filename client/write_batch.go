@@ -12,6 +12,9 @@ const (
 	// batchBytes is the size at which a batch is closed. One more transaction of the largest size
 	// still fits wire.MaxShardWriteBytes.
 	batchBytes = 256 << 10
+	// A batch that is older than batchFillPeriod is closed at minWriteWindowBytes. A window is exceeded by up to one batch,
+	// and the batches of all clients would otherwise add seconds to a node's queue once they have waited for long.
+	batchFillPeriod = 100 * time.Millisecond
 	// transactionOverheadBytes is charged per transaction on top of its packed size.
 	transactionOverheadBytes = 32
 	// maxPrefetchedBytes covers a typical transaction.
@@ -50,7 +53,9 @@ type writeBatch struct {
 	// liveCount counts the transactions that are not abandoned.
 	liveCount        int
 	earliestDeadline time.Duration
-	chargedBytes     int
+	// timeout is the shortest one of the transactions.
+	timeout      time.Duration
+	chargedBytes int
 
 	// sequence is 0 while no attempt can be applied. Only then may transactions be removed.
 	sequence    uint64
@@ -101,8 +106,16 @@ func (p *batchPool) take(ordinal uint64, now time.Duration) (batch *writeBatch) 
 		batch = &writeBatch{data: make([]byte, 0, maxPrefetchedBytes)}
 		batch.transactions = batch.firstTransactions[:0]
 	}
-	batch.ordinal, batch.createdAt, batch.earliestDeadline = ordinal, now, math.MaxInt64
+	batch.ordinal, batch.createdAt, batch.earliestDeadline, batch.timeout = ordinal, now, math.MaxInt64, math.MaxInt64
 	return batch
+}
+
+// getSizeLimit returns the length of data from which b takes no further transaction that is issued at now.
+func (b *writeBatch) getSizeLimit(now time.Duration) int {
+	if now-b.createdAt > batchFillPeriod {
+		return minWriteWindowBytes
+	}
+	return batchBytes
 }
 
 // reserve precedes the addition of about byteCount bytes.

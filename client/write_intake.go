@@ -146,7 +146,7 @@ func (w *shardWriter) addStaged(staged *stagedWrite, packed []byte, stream *exch
 	}
 	batch := w.getOpenBatch(len(packed), staged.stagedAt)
 	batch.data = append(batch.data, packed...)
-	w.recordTransaction(batch, transaction{done: staged.done, deadline: staged.deadline})
+	w.recordTransaction(batch, transaction{done: staged.done, deadline: staged.deadline}, staged.stagedAt)
 	// The message needs the acknowledged sequence.
 	prefetch.Read(&w.queue[0].sequence)
 	return w.stream == stream && w.canStage()

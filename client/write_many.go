@@ -151,7 +151,7 @@ func (c *writeManyCall) queueChunk(ctx context.Context, group *shardWrites) (boo
 		}
 		return false, fmt.Errorf("%w: %w", apierror.New(apierror.Overloaded, "shard %d: the client's write buffer is full", w.shard), context.DeadlineExceeded)
 	}
-	if last := len(w.queue) - 1; last >= 0 && len(w.queue[last].data)+chunkBytes >= batchBytes {
+	if last := len(w.queue) - 1; last >= 0 && len(w.queue[last].data)+chunkBytes >= w.queue[last].getSizeLimit(now) {
 		w.queue[last].isClosed = true
 	}
 	chunk := group.indexes[:chunkLength]

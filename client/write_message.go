@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -13,11 +14,17 @@ import (
 // the processor's cache. So a stream takes its mutex once per message, and prefetches that state prefetchDistance writers ahead.
 const prefetchDistance = 6
 
+// turnsPerWindow divides a stream's window into the bytes that one writer may send while others wait. A whole queue would
+// overfill the window, and delay the next turn of the other shards beyond their deadlines.
+const turnsPerWindow = 4
+
 // queuedWriter is a writer with batches to send. batch and data are those of its first, and serve only for prefetching.
 type queuedWriter struct {
 	writer *shardWriter
 	batch  *writeBatch
 	data   []byte
+	// isUncertain is true if batch may have been applied. Only another attempt can resolve that, so it precedes new writes.
+	isUncertain bool
 }
 
 // writeAttempt is a batch in a message. writer is nil once it is answered, and batch serves only for prefetching.
@@ -45,6 +52,10 @@ type writeMessage struct {
 	// wallTime is the time of sentAt.
 	wallTime time.Time
 	limits   deadlineLimits
+	// turnBytes is the size from which one writer appends no further batch.
+	turnBytes int
+	// refusedTimeout is the longest one of the writes that limits has refused, or 0.
+	refusedTimeout time.Duration
 	// timeout is that of the last batch, and uploadEndBytes its end in the stream's uploadProgress.
 	timeout        time.Duration
 	uploadEndBytes uint64
@@ -52,7 +63,7 @@ type writeMessage struct {
 
 // addBatch appends an attempt of batch, which has a sequence. It requires the mutex of writer.
 func (m *writeMessage) addBatch(writer *shardWriter, batch *writeBatch) {
-	m.timeout, m.uploadEndBytes = batch.earliestDeadline-batch.createdAt, m.uploadEndBytes+uint64(len(batch.data))
+	m.timeout, m.uploadEndBytes = batch.timeout, m.uploadEndBytes+uint64(len(batch.data))
 	batch.attemptID, batch.sentAt, batch.uploadEndBytes, batch.err = m.firstID+uint64(len(m.attempts)), m.sentAt, m.uploadEndBytes, nil
 	m.attempts = append(m.attempts, writeAttempt{writer, batch, int32(len(batch.data)), int32(batch.unansweredCount), m.uploadEndBytes})
 	m.packed = wire.AppendShardWrite(m.packed, &wire.ShardWrite{ID: batch.attemptID, Shard: writer.shard, MayBeApplied: batch.mayApply, Command: wire.Command{
@@ -64,6 +75,9 @@ func (m *writeMessage) addBatch(writer *shardWriter, batch *writeBatch) {
 // allow, and registers them. It leaves message empty if the stream has failed. Only the sender calls it.
 func (e *exchange) packWrites(message *writeMessage, now time.Duration) {
 	e.mutex.Lock()
+	if e.hasUncertainWriters {
+		e.moveUncertainWritersFirst()
+	}
 	// The writers stay queued meanwhile, so that a failure of the stream reaches them.
 	writers := e.queuedWriters
 	message.firstID, message.packed = message.firstID+uint64(len(message.attempts)), message.packed[:0]
@@ -75,6 +89,7 @@ func (e *exchange) packWrites(message *writeMessage, now time.Duration) {
 	message.attempts, e.spareAttempts = e.spareAttempts, nil
 	message.sentAt, message.limits, message.uploadEndBytes = now, e.window.getDeadlineLimits(now), e.upload.sentBytes
 	maxBytes := min(e.window.getRoomBytes(now), messageBytes)
+	message.turnBytes, message.refusedTimeout = max(maxBytes/len(writers), e.window.getSizeBytes(now)/turnsPerWindow), 0
 	e.mutex.Unlock()
 
 	message.attempts, message.wallTime = slices.Grow(message.attempts, min(len(writers), maxBytes/transactionOverheadBytes)), time.Now()
@@ -98,6 +113,7 @@ func (e *exchange) packWrites(message *writeMessage, now time.Duration) {
 		return
 	}
 	e.queuedWriters = slices.Delete(e.queuedWriters, 0, takenCount)
+	e.window.recordLateRefusal(now, message.refusedTimeout)
 	if len(message.attempts) == 0 {
 		return
 	}
@@ -108,6 +124,13 @@ func (e *exchange) packWrites(message *writeMessage, now time.Duration) {
 		e.upload.presumeUpload(int(attempt.byteCount), int(attempt.unansweredCount), now)
 	}
 	e.sentWrites, e.lastAttemptCount = append(e.sentWrites, message.sentWrites), len(message.attempts)
+}
+
+// moveUncertainWritersFirst keeps the order within both parts of the queue. It requires the mutex, and only the sender calls it.
+func (e *exchange) moveUncertainWritersFirst() {
+	uncertain := slices.DeleteFunc(slices.Clone(e.queuedWriters), func(queued queuedWriter) bool { return !queued.isUncertain })
+	others := slices.DeleteFunc(e.queuedWriters, func(queued queuedWriter) bool { return queued.isUncertain })
+	e.queuedWriters, e.hasUncertainWriters = append(uncertain, others...), false
 }
 
 // takeAttempts ends the attempts that answers name, and appends one element per answer to attempts. That of
@@ -124,6 +147,9 @@ func (e *exchange) takeAttempts(attempts []writeAttempt, answers []wire.WriteAns
 				sent.unansweredCount--
 				e.upload.recordAnswer(attempt.uploadEndBytes)
 				e.window.recordAnswer(now, sent.sentAt, int(attempt.byteCount), answers[index].Error != nil)
+				if Code(answers[index].Error.GetCode()) == apierror.Overloaded {
+					e.window.recordOverload(now)
+				}
 			}
 		}
 		attempts = append(attempts, attempt)

@@ -43,8 +43,10 @@ type writeWindow struct {
 		period    time.Duration
 		byteCount int
 	}
-	// congestedUntil is in the future if the window was recently full.
+	// congestedUntil is in the future if the window was recently full, or the node has recently refused a write as overloaded.
 	congestedUntil time.Duration
+	// refusedTimeout is that of the writes that the client has refused for lateness, most recently at refusedAt.
+	refusedTimeout, refusedAt time.Duration
 }
 
 func (w *writeWindow) recordSend(now time.Duration, byteCount int) {
@@ -71,6 +73,25 @@ func (w *writeWindow) recordAnswer(now, sentAt time.Duration, byteCount int, isR
 	}
 }
 
+// recordOverload follows an answer with overloaded. That frees the window, although the shard's writes queue in the client.
+func (w *writeWindow) recordOverload(now time.Duration) {
+	w.congestedUntil = now + writeAgePeriod
+}
+
+// recordLateRefusal takes the result of refuseLateWrites. Writes with a much shorter timeout neither replace nor prolong a longer one.
+func (w *writeWindow) recordLateRefusal(now, timeout time.Duration) {
+	if timeout > w.getRefusedTimeout(now)/2 {
+		w.refusedTimeout, w.refusedAt = timeout, now
+	}
+}
+
+func (w *writeWindow) getRefusedTimeout(now time.Duration) time.Duration {
+	if now > w.refusedAt+writeAgePeriod {
+		return 0
+	}
+	return w.refusedTimeout
+}
+
 func (w *writeWindow) getTargetLatency() time.Duration {
 	if w.answeredBytes > messageBytes {
 		return w.roundTripTime + targetWriteDelay
@@ -85,9 +106,13 @@ func (w *writeWindow) getAnsweredBytes(now time.Duration) float64 {
 	return w.answeredBytes * math.Exp(float64(w.answeredAt-now)/float64(w.getTargetLatency()))
 }
 
+func (w *writeWindow) getSizeBytes(now time.Duration) int {
+	return minWriteWindowBytes + int(w.getAnsweredBytes(now))
+}
+
 // getRoomBytes returns how many more bytes may be in flight. It is negative if the window is overfull.
 func (w *writeWindow) getRoomBytes(now time.Duration) int {
-	roomBytes := minWriteWindowBytes + int(w.getAnsweredBytes(now))
+	roomBytes := w.getSizeBytes(now)
 	for _, slot := range w.inFlight {
 		if slot.period >= now/writeAgePeriod-1 {
 			roomBytes -= slot.byteCount
@@ -101,7 +126,7 @@ func (w *writeWindow) admitSend(now time.Duration) bool {
 	if w.getRoomBytes(now) > 0 {
 		return true
 	}
-	w.congestedUntil = now + targetWriteDelay
+	w.congestedUntil = max(w.congestedUntil, now+targetWriteDelay)
 	return false
 }
 
@@ -112,12 +137,15 @@ type deadlineLimits struct {
 }
 
 // getDeadlineLimits returns the zero value unless the node is congested or slow. Under congestion a deadline is safe if it leaves
-// the time for which a write counts as in flight, beyond the target. The mean latency is no guide to that: it lags at the start of
-// an overload, and the shards of one node differ.
+// the time for which a write counts as in flight, beyond the target or twice the mean latency. That mean alone is no guide: it lags
+// at the start of an overload, and the shards of one node differ.
+//
+// A queue that has to refuse writes sends each of the others at that margin, however long its timeout. A longer wait then saves
+// no write, so the margin grows to two thirds of the refused writes' timeout until the refusals end.
 func (w *writeWindow) getDeadlineLimits(now time.Duration) deadlineLimits {
-	switch margin := w.getTargetLatency() + writeAgePeriod; {
+	switch margin := max(w.getTargetLatency(), 2*w.latency) + writeAgePeriod; {
 	case now < w.congestedUntil:
-		return deadlineLimits{infeasible: now + min(2*w.latency, margin), risky: now + margin}
+		return deadlineLimits{infeasible: now + min(2*w.latency, w.getTargetLatency()+writeAgePeriod), risky: now + max(margin, w.getRefusedTimeout(now)/3*2)}
 	case w.latency > w.getTargetLatency() && now < w.answeredAt+writeAgePeriod:
 		return deadlineLimits{infeasible: now + w.latency}
 	}
