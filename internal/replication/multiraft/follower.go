@@ -59,7 +59,8 @@ type followerState struct {
 	// confirmation yields Status.ConfirmedAt.
 	confirmation indexWaiter
 	// lag yields the arrival time of the latest heartbeat whose commit index is applied.
-	lag indexWaiter
+	lag      indexWaiter
+	applyLag applyLag
 	// matchedIndex and pinnedIndex are the leader's; see heartbeat. Followers keep
 	// the same entries as the leader, so that a new leader can still send them.
 	matchedIndex, pinnedIndex uint64
@@ -127,7 +128,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	r.updateConfirmation()
 	r.checkDigest(m.majorityDigest)
 	r.send(from, &heartbeatReply{
-		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags(),
+		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags() | r.checkApplyBacklog(),
 		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), wallTime: w.host.getWallTime(),
 		writeRate: r.getOwnWriteRate(),
 	})

@@ -30,9 +30,10 @@ type Group struct {
 	// oldestProposalAge is a time.Duration.
 	oldestProposalAge atomic.Int64
 	// isWoken is true from Wake until just before the next TakeProposal.
-	isWoken        atomic.Bool
-	isDamaged      atomic.Bool
-	historyProblem atomic.Pointer[string]
+	isWoken               atomic.Bool
+	isDamaged             atomic.Bool
+	hasQuorumApplyBacklog atomic.Bool
+	historyProblem        atomic.Pointer[string]
 
 	standby standbyProgress
 

@@ -151,6 +151,7 @@ func (r *replica) endLeadership() {
 	r.group.oldestProposalAge.Store(0)
 	r.group.quorumClock.Store(nil)
 	r.group.quorumWriteRate.Store(0)
+	r.group.hasQuorumApplyBacklog.Store(false)
 }
 
 // activateLeaderIfApplied queues SetLeader(true) behind the term's first entry.
@@ -368,6 +369,7 @@ func (r *replica) sendHeartbeats() {
 	r.confirmLeadership()
 	r.publishQuorumTime()
 	r.publishQuorumWriteRate()
+	r.publishApplyBacklog()
 	for _, p := range l.peers {
 		if r.configuration.IsLearner(p.id) || p.reply.heartbeatSentAt <= l.recoveryNumbersChangedAt {
 			r.sendRecoveryNumbers(p.id)

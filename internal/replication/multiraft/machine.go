@@ -135,7 +135,7 @@ func (r *replica) closeMachine() {
 	r.deactivateLeader()
 	r.machine = nil
 	r.group.confirmedAt.Store(0)
-	r.confirmation, r.lag = indexWaiter{}, indexWaiter{}
+	r.confirmation, r.lag, r.applyLag = indexWaiter{}, indexWaiter{}, applyLag{}
 	handle.beginClosing()
 	r.slot.queue.pushLong(func() {
 		handle.snapshotMutex.Lock()

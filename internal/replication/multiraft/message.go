@@ -103,6 +103,8 @@ const (
 	flagCannotAppend
 	// flagCommitFailure: the replica has forced a transfer within timing.CommitFailureMemoryTicks.
 	flagCommitFailure
+	// flagApplyBacklog: the machine has fallen behind the committed entries; see apply_backlog.go.
+	flagApplyBacklog
 )
 
 type heartbeatReply struct {

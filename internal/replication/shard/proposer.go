@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -169,6 +170,9 @@ func (p *proposer) checkLimits(write *Write, now time.Time) *apierror.Error {
 		return apierror.New(apierror.Overloaded, "shard %d has writes pending for the next %s, limit is %s, because its flushes or merges are behind",
 			p.replica.shard, delay.Round(time.Millisecond), delayLimit)
 	}
+	if p.replica.group.HasQuorumApplyBacklog() {
+		return apierror.New(apierror.Overloaded, "the followers of shard %d apply its writes more than 1s late", p.replica.shard)
+	}
 	if len(p.proposals) > 0 {
 		if delay := now.Sub(p.proposals[0].proposedAt); delay > delayLimit {
 			return apierror.New(apierror.Overloaded, "shard %d has a write pending for %s, limit is %s", p.replica.shard, delay.Round(time.Millisecond), delayLimit)
@@ -195,10 +199,14 @@ func (p *proposer) getWriteDuration(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) / limit * float64(time.Second))
 }
 
-// GetBackgroundRateLimit implements multiraft.RateLimitingMachine.
+// GetBackgroundRateLimit implements multiraft.RateLimitingMachine. Only unmerged segments can fill a disk, so the limit of the
+// flushes is never mandatory.
 func (r *Replica) GetBackgroundRateLimit() (limit float64, isMandatory bool) {
-	lacksSpace := r.manager.config.LacksBacklogSpace
-	return r.store.GetMergeRateLimit(), lacksSpace != nil && lacksSpace()
+	mergeLimit, lacksSpace := r.store.GetMergeRateLimit(), r.manager.config.LacksBacklogSpace
+	if !math.IsInf(mergeLimit, 1) && lacksSpace != nil && lacksSpace() {
+		return mergeLimit, true
+	}
+	return min(mergeLimit, r.store.GetFlushRateLimit()), false
 }
 
 // getTickInterval returns how long an idle leader may delay the expiry of a root, and with it the erasure of its values.

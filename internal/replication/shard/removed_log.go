@@ -183,6 +183,8 @@ func (removedGroup) Wake()                         {}
 func (removedGroup) GetBatchWindow() time.Duration { return 0 }
 
 func (removedGroup) GetQuorumWriteRate() float64 { return math.Inf(1) }
+
+func (removedGroup) HasQuorumApplyBacklog() bool { return false }
 func (removedGroup) ReadIndex(done func(error))  { done(multiraft.ErrClosed) }
 func (removedGroup) GetStatus() multiraft.Status { return multiraft.Status{} }
 func (removedGroup) ReportDamage(error)          {}

@@ -14,6 +14,7 @@ type raftGroup interface {
 	Wake()
 	GetBatchWindow() time.Duration
 	GetQuorumWriteRate() float64
+	HasQuorumApplyBacklog() bool
 	ReadIndex(done func(error))
 	GetStatus() multiraft.Status
 	ReportDamage(error)

@@ -42,12 +42,15 @@ type fixture struct {
 	formatVersion uint8
 	published     []wire.Root
 	openedDepths  wire.DepthHistory
+
+	hasApplyBacklog bool
 }
 
 func (f *fixture) Wake()                         {}
 func (f *fixture) GetBatchWindow() time.Duration { return f.batchWindow }
 
 func (f *fixture) GetQuorumWriteRate() float64 { return math.Inf(1) }
+func (f *fixture) HasQuorumApplyBacklog() bool { return f.hasApplyBacklog }
 func (f *fixture) ReadIndex(done func(error))  { done(nil) }
 func (f *fixture) GetStatus() multiraft.Status {
 	return multiraft.Status{Leader: 2, ConfirmedAt: time.Now().Add(-f.lag)}
