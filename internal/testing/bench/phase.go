@@ -109,6 +109,8 @@ func (r *run) runPhase(ctx context.Context, spec phaseSpec, action func() error)
 		if spec.Name != livePhaseName && !spec.HasFault {
 			profiler.Go(func() error { return r.captureProfiles(ctx, filepath.Join(directory, spec.Name)) })
 		}
+	} else if directory != "" && spec.OverloadRate > 0 {
+		profiler.Go(func() error { return r.captureProfiles(ctx, filepath.Join(directory, spec.Name)) })
 	} else if directory != "" && spec.IsMain {
 		profiler.Go(func() error { return r.captureProfiles(ctx, directory) })
 	}

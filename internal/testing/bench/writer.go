@@ -169,15 +169,17 @@ func (w *writer) recordAcknowledgement(end *completion) {
 }
 
 func (w *writer) recordFailure(end *completion) {
-	write := end.write
-	if errors.Is(end.err, client.ErrConditionFailed) && !w.divergedKeys[write.Number] {
+	write, isConditionFailed := end.write, errors.Is(end.err, client.ErrConditionFailed)
+	// The last writes of an overload fail after the next segment has started.
+	followsFailedWrite := isConditionFailed && w.divergedKeys[write.Number]
+	if isConditionFailed && !followsFailedWrite {
 		w.pool.violations.report("write to key %q: the condition on its previous value failed", w.pool.data.AppendKey(nil, write.Number))
 	}
 	for part := write; part != nil; part = part.next {
 		w.divergedKeys[part.Number] = true
 	}
 	w.pool.shards[write.Shard].hasFailedWrite.Store(true)
-	if write.segment == nil || !write.segment.IsOverload {
+	if write.segment == nil || !write.segment.IsOverload && !followsFailedWrite {
 		w.pool.failedWrites.report("write to shard %d: %v", write.Shard, end.err)
 	} else if errors.Is(end.err, client.ErrOutcomeUnknown) {
 		w.recordOutcome(write.Shard, outcomeUnknown, write.segment, write.scheduledUs, end.endUs)
