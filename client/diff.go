@@ -49,24 +49,24 @@ func newDiffSelection(prefixes [][]byte, keysOnly, oldValues bool) (*diffSelecti
 type diffReader struct {
 	cluster   *cluster
 	selection *diffSelection
-	shard     uint32
 	// slot is in each request, and so in each cursor. The shard serves a held consumer only under an open slot.
 	slot SlotID
+	plan rangePlan
+	// encoder is nil unless DiffOptions.Encode is set.
+	encoder *pageEncoder
 
-	fromKind, toKind rootKind
-	from, to         wire.Root
-	lastKey          []byte
+	from, to wire.Root
+	lastKey  []byte
 	// pageBytes is the size of the next page.
-	pageBytes int
+	pageBytes        int
+	shard            uint32
+	fromKind, toKind rootKind
 	// isBulk is true if the node counted the last page as bulk work.
 	isBulk bool
 	// acceptsEarlierTarget applies to the next page only; see PageRead.accepts_earlier_to.
 	acceptsEarlierTarget bool
 	// includesRevertedKeys is PageRead.includes_reverted_keys.
 	includesRevertedKeys bool
-	plan                 rangePlan
-	// encoder is nil unless DiffOptions.Encode is set.
-	encoder *pageEncoder
 	// decodesAhead is set by a caller of takeChanges.
 	decodesAhead bool
 }

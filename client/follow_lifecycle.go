@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // A follower lasts as long as its Follow, and its context ends only with that. To change the shards of a group member, it pauses:
@@ -18,7 +19,8 @@ import (
 // newFollower returns a follower without shards. The caller must call stop.
 func newFollower(ctx context.Context, c *cluster, options *FollowOptions, selection *diffSelection, handler func(context.Context, *Batch) error) *follower {
 	f := &follower{cluster: c, options: options, selection: selection, handler: handler, quota: rpc.GetPageQuota(ctx), reportDue: make(chan struct{}, 1),
-		pushSubscriptions: map[pushRoute]*pushSubscription{}, behindSinceByShard: map[uint32]time.Duration{}}
+		pushSubscriptions: map[pushRoute]*pushSubscription{}, behindSinceByShard: map[uint32]time.Duration{},
+		depthsByShard: map[uint32]wire.DepthHistory{}, refusals: map[*followedShard]*Error{}}
 	f.ctx, f.cancel = c.bindContext(ctx)
 	return f
 }
@@ -42,6 +44,9 @@ func (f *follower) setShards(shardIDs []uint32, cursors map[uint32]Cursor) error
 	for index, shardID := range shardIDs {
 		if shards[index] = f.findShard(shardID); shards[index] == nil {
 			shards[index] = &followedShard{reader: diffReader{cluster: f.cluster, selection: f.selection, shard: shardID, decodesAhead: true}, isFailed: true}
+			if f.options.StoreCursors {
+				shards[index].storedSnapshot = new(storedSnapshot)
+			}
 			addedShards = append(addedShards, shards[index])
 		}
 	}
@@ -96,7 +101,7 @@ func (f *follower) removeShards(isRemoved func(index int) bool) {
 		if shard.reconciler != nil {
 			shard.reconciler.plan.reset()
 		}
-		if shard.cancelCommit != nil {
+		if shard.storedSnapshot != nil && shard.cancelCommit != nil {
 			shard.cancelCommit()
 		}
 		f.subscription.setMuted(shardID, true)

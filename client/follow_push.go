@@ -50,6 +50,9 @@ type shardPushes struct {
 	startNumber    uint32
 	// diffBytes is the size of the diff in progress, or else of the last one, up to wire.MaxPushBytes.
 	diffBytes int32
+}
+
+type pushFlags struct {
 	pushState pushState
 	// joinFailureCount counts the joins since the last push or page.
 	joinFailureCount uint8

@@ -17,7 +17,7 @@ func buildRootAt(generation uint64) wire.Root {
 }
 
 func newHandlingFollower(state pushState) (*follower, *followedShard) {
-	s := &subscription{hub: new(doorbellHub), shards: newShardSet(1), muted: newShardSet(1), dirty: newShardSet(1), heldBack: newShardSet(1)}
+	s := &subscription{hub: new(doorbellHub), shards: newShardSet(1), muted: newShardSet(1), suspended: newShardSet(1), dirty: newShardSet(1), heldBack: newShardSet(1)}
 	shard := &followedShard{isHandling: true, reader: diffReader{selection: new(diffSelection), fromKind: rootExact, from: buildRootAt(handledGeneration)}}
 	shard.pushState = state
 	return &follower{options: new(FollowOptions), subscription: s}, shard

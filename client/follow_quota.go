@@ -13,10 +13,10 @@ import (
 // shardQuota is the part of a followedShard that accounts for its page.
 type shardQuota struct {
 	// quotaBytes is what the shard's call has reserved.
-	quotaBytes int
+	quotaBytes int32
 	// discardedPageBytes is the charge of the last page if that exceeded the quota, so that its repeat fits. It is also set
 	// by an oversized page in the middle of a diff, which a similar one usually follows.
-	discardedPageBytes int
+	discardedPageBytes int32
 }
 
 // isLive reports whether the next page of s starts a diff that a doorbell caused.
@@ -27,11 +27,11 @@ func (f *follower) reserveQuota(shard *followedShard) bool {
 	if f.quota == nil {
 		return true
 	}
-	byteCount := max(shard.reader.pageBytes, shard.discardedPageBytes)
+	byteCount := max(shard.reader.pageBytes, int(shard.discardedPageBytes))
 	if !f.quota.RequestPage(shard.isLive(), byteCount, f.subscription.wake) {
 		return false
 	}
-	shard.shardQuota = shardQuota{quotaBytes: byteCount}
+	shard.shardQuota = shardQuota{quotaBytes: int32(byteCount)}
 	return true
 }
 
@@ -41,17 +41,17 @@ func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadRe
 		return true
 	}
 	byteCount := f.quota.GetChargeBytes(page.Changes)
-	excessBytes := byteCount - shard.quotaBytes
+	excessBytes := byteCount - int(shard.quotaBytes)
 	if excessBytes <= 0 {
 		f.quota.Release(-excessBytes)
 	} else if !f.quota.GrowPage(excessBytes) {
-		shard.discardedPageBytes = byteCount
+		shard.discardedPageBytes = int32(byteCount)
 		recycle.RecycleBuffer(shard.call.buffer)
 		return false
 	}
-	shard.quotaBytes = byteCount
+	shard.quotaBytes = int32(byteCount)
 	if !page.Done && page.ChangeCount == 1 {
-		shard.discardedPageBytes = byteCount
+		shard.discardedPageBytes = int32(byteCount)
 	}
 	if shard.call.buffer == nil {
 		// The page would keep its whole message in memory, which has the pages of other consumers.
@@ -62,7 +62,7 @@ func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadRe
 
 // takeQuota makes the caller responsible for releasing what the call of s has reserved.
 func (s *followedShard) takeQuota() (byteCount int) {
-	byteCount, s.quotaBytes = s.quotaBytes, 0
+	byteCount, s.quotaBytes = int(s.quotaBytes), 0
 	return byteCount
 }
 

@@ -47,7 +47,7 @@ func (f *follower) deliverReconcilerPage(shard *followedShard, call *readCall) {
 	case err != nil:
 		shard.isFailed = true
 		shard.handlerFailureCount++
-		f.scheduleReload(err, fmt.Sprintf("reconciliation of shard %d", r.shard), shard.handlerFailureCount)
+		f.scheduleReload(err, fmt.Sprintf("reconciliation of shard %d", r.shard), int(shard.handlerFailureCount))
 	case isDone:
 		shard.handlerFailureCount, shard.storedPosition = 0, r.to.Position
 		if err := f.resetShard(shard, r.cursor); err != nil {

@@ -14,10 +14,13 @@ import (
 type shardSlot struct {
 	// slot is zero for a consumer without a name. The reader takes it over with its next request.
 	slot SlotID
-	// needsClaim is true from the loading of slot until a report has taken it from the run that stored the cursor.
-	needsClaim bool
 	// openingGeneration is that of the oldest root that the consumer needs if it has stored none of this run's cursors.
 	openingGeneration uint64
+}
+
+type slotFlags struct {
+	// needsClaim is true from the loading of slot until a report has taken it from the run that stored the cursor.
+	needsClaim bool
 	// hasKnownAge is true once a page has dated the cursor, or a diff has replaced it.
 	hasKnownAge bool
 }

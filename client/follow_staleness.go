@@ -25,10 +25,6 @@ type lagMark struct {
 
 // shardStaleness keeps a shard listed after an outage, until the consumer has the changes made during it.
 type shardStaleness struct {
-	// wasUnavailable is true if, at the last heartbeat, the shard had no confirmation or its diffs failed.
-	wasUnavailable bool
-	// hasBeenCurrent is true once the handler has completed a batch with CaughtUp.
-	hasBeenCurrent bool
 	// requiredPosition is that of the newest doorbell at the end of the last outage, and storedPosition
 	// the target of the last diff that the handler completed.
 	requiredPosition, storedPosition wire.Position
@@ -36,6 +32,13 @@ type shardStaleness struct {
 	lagMarks []lagMark
 	// discardedSince is behindSince of the first push that was discarded during the running handler call, or 0.
 	discardedSince time.Duration
+}
+
+type stalenessFlags struct {
+	// wasUnavailable is true if, at the last heartbeat, the shard had no confirmation or its diffs failed.
+	wasUnavailable bool
+	// hasBeenCurrent is true once the handler has completed a batch with CaughtUp.
+	hasBeenCurrent bool
 }
 
 // recordUnreadDoorbell records that s.latest left its relay at builtAt.
@@ -59,6 +62,9 @@ func (s *followedShard) limitLagMarks(push *wire.Push) {
 
 func (s *followedShard) deleteLagMarks(lastGeneration uint64) {
 	s.lagMarks = slices.DeleteFunc(s.lagMarks, func(mark lagMark) bool { return mark.generation <= lastGeneration })
+	if len(s.lagMarks) == 0 && s.pushState == pushActive { // It gets no doorbells.
+		s.lagMarks = nil
+	}
 }
 
 // recordStoredDiff follows the handler, begun at startedAt, that completed the diff to target. The copy is behind
@@ -89,6 +95,7 @@ func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) 
 	for index, shardID := range f.shardIDs {
 		shard := f.shards[index]
 		if shard.wasUnavailable || lapsedShards.hasShard(shardID) {
+			f.resumeDoorbells(shard)
 			shard.requiredPosition = shard.latest.Position
 		}
 		_, isUnconfirmed := slices.BinarySearch(unconfirmed, shardID)

@@ -84,20 +84,35 @@ type follower struct {
 	lateError error
 	// behindSinceByShard has the lags of removed shards; see saveLag.
 	behindSinceByShard map[uint32]time.Duration
+	// depthsByShard has the history of each latest doorbell that ends with write-backs.
+	depthsByShard map[uint32]wire.DepthHistory
+	// refusals has the cluster's refusals of cursors. Each ends Follow unless the reload finds a later cursor.
+	refusals map[*followedShard]*Error
 }
 
+// followedShard is most of the memory of a gateway, and counts toward rpc.FollowedShardBytes. Its fields are ordered so that they need no padding.
 type followedShard struct {
 	reader diffReader
 	// reconciler, unless nil, reads the shard's pages in place of reader.
 	reconciler *reconciler
 	// cursor is the one that the consumer has stored.
 	cursor Cursor
-	// snapshotRoot is set by prepareSnapshot, and cancelCommit ends the commit that it has started.
-	snapshotRoot wire.Root
-	cancelCommit context.CancelFunc
-	// latest is the newest doorbell, and depths its history. callDepth is the minimum depth of the diff in progress, or of the withheld batch.
-	latest    wire.Root
-	depths    wire.DepthHistory
+	// latest is the newest doorbell.
+	latest wire.Root
+	// sequenceNumber orders the queues. It is 0 until the shard next needs a page or has a batch.
+	sequenceNumber uint64
+	call           *readCall
+	behindSince    time.Duration
+	// storedSnapshot is nil without StoreCursors.
+	*storedSnapshot
+	shardStaleness
+	shardPushes
+	shardSlot
+	shardQuota
+	reservedBytes                         int32
+	readFailureCount, handlerFailureCount int32
+
+	// callDepth is the minimum depth of the diff in progress, or of the withheld batch.
 	callDepth uint8
 	// needsCurrentRoot asks the shard for its root instead of waiting for a doorbell. That validates the
 	// cursor of an idle shard, and needs no relay. isResumed is true during a diff to a stored or a shared
@@ -107,28 +122,23 @@ type followedShard struct {
 	isTargetRefused bool
 	// isCopyAtCursor is true if the last batch was caught up, and no handler call has failed since, so the copy has nothing after cursor.
 	isCopyAtCursor bool
-
-	// sequenceNumber orders the queues. It is 0 until the shard next needs a page or has a batch.
-	sequenceNumber uint64
-	call           *readCall
-	reservedBytes  int
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
 	// blocksReload is true while the handler call counts in reloadBlockerCount.
 	blocksReload bool
 	// isFailed is true while the shard has no valid reader: before its first cursor, from a handler error or a refusal until the reload,
 	// and after its removal.
-	isFailed                              bool
-	readFailureCount, handlerFailureCount int
-	// refusal is the cluster's refusal of cursor. It ends Follow unless the reload finds a later cursor.
-	refusal *Error
+	isFailed bool
+	isBehind bool
+	stalenessFlags
+	pushFlags
+	slotFlags
+}
 
-	isBehind    bool
-	behindSince time.Duration
-	shardStaleness
-	shardQuota
-	shardPushes
-	shardSlot
+// storedSnapshot is the part of a followedShard that prepareSnapshot sets. cancelCommit ends the commit that it has started.
+type storedSnapshot struct {
+	snapshotRoot wire.Root
+	cancelCommit context.CancelFunc
 }
 
 // resetShard discards what was read ahead for shard and continues from a stored cursor.
@@ -196,9 +206,9 @@ func (f *follower) enqueueShard(shard *followedShard) {
 
 func (f *follower) reserveBytes(shard *followedShard, byteCount int) {
 	if !shard.isHandling {
-		f.reservedBytes += byteCount - shard.reservedBytes
+		f.reservedBytes += byteCount - int(shard.reservedBytes)
 	}
-	shard.reservedBytes = byteCount
+	shard.reservedBytes = int32(byteCount)
 }
 
 func (f *follower) dropCall(shard *followedShard) {
@@ -220,20 +230,6 @@ func (f *follower) runLater(delay time.Duration, action func()) {
 	})
 }
 
-func (f *follower) collectDoorbells() {
-	f.subscription.takeDoorbells(func(shardID uint32, depths wire.DepthHistory, root *wire.Root) {
-		shard := f.findShard(shardID)
-		shard.detectRegression(root)
-		shard.latest, shard.depths = *root, append(shard.depths[:0], depths...)
-		if shard.hasUnreadChanges() {
-			shard.recordUnreadDoorbell(f.subscription.dirtySince)
-			f.enqueueShard(shard)
-		} else if shard.call == nil && !shard.isHandling && !shard.isFailed {
-			shard.isBehind = false // It has missed nothing since it left a subscription.
-		}
-	})
-}
-
 // requestPages starts reads while the buffer and the window have room. While there are
 // batches to handle, it waits until both are half empty, so that many requests share a message. The next page of each
 // running handler does not count toward that.
@@ -251,6 +247,7 @@ func (f *follower) requestPages() {
 		if !shard.needsPage() {
 			continue
 		}
+		f.resumeDoorbells(shard)
 		shard.updateReaderSlot()
 		reader := &shard.reader
 		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
@@ -261,7 +258,7 @@ func (f *follower) requestPages() {
 		} else if !reader.isMidDiff() && !f.awaitsStandby(shard) {
 			reader.toKind, shard.callDepth = rootUnset, 0
 			if !shard.needsCurrentRoot && !shard.isTargetRefused {
-				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, shard.depths.GetMinimumAfter(reader.from.Generation)
+				reader.toKind, reader.to, shard.callDepth = rootExact, shard.latest, f.depthsByShard[reader.shard].GetMinimumAfter(reader.from.Generation)
 			} else if f.startsStoredSnapshot(shard) {
 				reader.toKind, reader.to, shard.isResumed = rootExact, shard.snapshotRoot, true
 			}
@@ -485,7 +482,7 @@ func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1
 		shard.isFailed = true
 		shard.isCopyAtCursor = shard.isCopyAtCursor && errors.Is(err, errLeaseExpired) // No change has reached the consumer.
 		shard.handlerFailureCount++
-		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", shard.reader.shard), shard.handlerFailureCount)
+		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", shard.reader.shard), int(shard.handlerFailureCount))
 		return
 	}
 	shard.cursor, shard.handlerFailureCount, shard.isCopyAtCursor = cursor, 0, isCaughtUp
@@ -540,7 +537,7 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 		f.retryRead(shard)
 	case err.Code == apierror.Resnapshot && f.member == nil && f.options.LoadCursors != nil:
 		// Another instance may have advanced the stored cursor.
-		shard.isFailed, shard.refusal = true, err
+		shard.isFailed, f.refusals[shard] = true, err
 		shard.readFailureCount++
 		if f.handlerCount > 0 { // The reload waits for those calls.
 			f.errors = append(f.errors, err)
@@ -564,7 +561,7 @@ func (f *follower) handleReadError(shard *followedShard, err *Error) {
 
 func (f *follower) retryRead(shard *followedShard) {
 	shard.readFailureCount++
-	f.pauseShard(shard, wait.GetBackoff(shard.readFailureCount, 20*time.Millisecond, 250*time.Millisecond))
+	f.pauseShard(shard, wait.GetBackoff(int(shard.readFailureCount), 20*time.Millisecond, 250*time.Millisecond))
 }
 
 func (f *follower) pauseShard(shard *followedShard, delay time.Duration) {
@@ -609,7 +606,7 @@ func (f *follower) finishHandlerCall(shard *followedShard) {
 		f.reloadBlockerCount--
 	}
 	shard.isHandling, shard.blocksReload = false, false
-	f.handlerCount, f.reservedBytes = f.handlerCount-1, f.reservedBytes+shard.reservedBytes
+	f.handlerCount, f.reservedBytes = f.handlerCount-1, f.reservedBytes+int(shard.reservedBytes)
 }
 
 // reloadCursors restarts the failed shards, and those whose stored cursor is not the expected one.
@@ -623,7 +620,7 @@ func (f *follower) reloadCursors() {
 	f.isReloadScheduled, f.isReloadDue, f.isReloading = false, f.isPauseDue, false
 	if err != nil {
 		for index := range f.shards {
-			if refusal := f.shards[index].refusal; refusal != nil {
+			if refusal := f.refusals[f.shards[index]]; refusal != nil {
 				f.cancel(fmt.Errorf("%w; load cursors: %w", refusal, err))
 				return
 			}
@@ -635,12 +632,12 @@ func (f *follower) reloadCursors() {
 	f.loadFailureCount = 0
 	for index, shardID := range f.shardIDs {
 		shard := f.shards[index]
-		if shard.refusal != nil && getOldestGeneration(cursors[shardID]) <= getOldestGeneration(shard.cursor) {
-			f.cancel(shard.refusal)
+		if refusal := f.refusals[shard]; refusal != nil && getOldestGeneration(cursors[shardID]) <= getOldestGeneration(shard.cursor) {
+			f.cancel(refusal)
 			return
 		}
-		shard.refusal = nil
 	}
+	clear(f.refusals)
 	for index, shardID := range f.shardIDs {
 		if shard := f.shards[index]; shard.isFailed || shard.cursor != cursors[shardID] {
 			f.sharesStore = f.sharesStore || shard.cursor != cursors[shardID]

@@ -52,6 +52,8 @@ type subscription struct {
 	dirtySince    time.Duration
 	// muted holds the shards that setMuted has taken out of shards.
 	muted shardSet
+	// suspended holds those of shards whose doorbells are dropped until resumeDoorbells. Only the owner modifies it.
+	suspended shardSet
 	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
 	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.
 	heldBack shardSet
@@ -68,7 +70,7 @@ func (h *doorbellHub) subscribe(shards []uint32, hasHeartbeats bool, cancel cont
 	shardCount := h.cluster.shardCount
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	s := &subscription{hub: h, wake: make(chan struct{}, 1), cancel: cancel, hasHeartbeats: hasHeartbeats,
-		shards: newShardSet(shardCount, shards...), dirty: newSet(), muted: newSet(), heldBack: newSet(), lapsed: newSet()}
+		shards: newShardSet(shardCount, shards...), dirty: newSet(), muted: newSet(), suspended: newSet(), heldBack: newSet(), lapsed: newSet()}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.feed == nil {
@@ -123,7 +125,7 @@ func (s *subscription) markDirty(shards shardSet, builtAt time.Duration) {
 	}
 	for index, word := range shards {
 		word &= s.shards[index]
-		s.dirty[index] |= word
+		s.dirty[index] |= word &^ s.suspended[index]
 		s.heldBack[index] &^= word
 	}
 }

@@ -61,7 +61,7 @@ func TestSubscriptionKeepsTheMinimumDepthOfEachShard(t *testing.T) {
 	newSet := func() shardSet { return newShardSet(shardCount) }
 	hub := &doorbellHub{cluster: new(cluster), rootTable: newRootTable(shardCount)}
 	hub.cluster.routing.Store(&routingTable{retentionMargin: math.MaxInt64})
-	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet()}
+	s := &subscription{hub: hub, shards: newShardSet(shardCount, 0, 63, 64, 69), dirty: newSet(), heldBack: newSet(), suspended: newSet()}
 	var generation uint64
 	takenGenerations := map[uint32]uint64{}
 	for range 200 {

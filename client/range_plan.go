@@ -31,7 +31,7 @@ type rangePlan struct {
 	ranges []plannedRange
 	// window is the number of ranges after the first to request. It grows while pages arrive later than
 	// the consumer needs them, and shrinks while they wait for it.
-	window int
+	window int32
 	// avoidedNodeID is the last replica that failed to answer a prefetch.
 	avoidedNodeID uint32
 }
@@ -155,7 +155,7 @@ func (r *diffReader) startPlannedPage(call *readCall) *readCall {
 		call.setRequest(request)
 		first.adopt(call)
 	}
-	for index := 1; index < min(len(plan.ranges), 1+plan.window); index++ {
+	for index := 1; index < min(len(plan.ranges), 1+int(plan.window)); index++ {
 		if plan.ranges[index].prefetch == nil && !r.startPrefetch(call.ctx, index) {
 			break
 		}
@@ -168,7 +168,7 @@ func (p *rangePlan) adjustWindow() {
 	isPending := func(planned plannedRange) bool { return planned.prefetch != nil && !planned.prefetch.isDone() }
 	if isPending(p.ranges[0]) {
 		p.window = min(p.window+1, maxRangeWindow)
-	} else if !slices.ContainsFunc(p.ranges[:min(len(p.ranges), p.window)], isPending) {
+	} else if !slices.ContainsFunc(p.ranges[:min(len(p.ranges), int(p.window))], isPending) {
 		p.window = max(p.window-1, minRangeWindow)
 	}
 }

@@ -27,6 +27,7 @@ func (s *subscription) setMuted(shard uint32, isMuted bool) {
 	}
 	s.shards.setShard(shard, !isMuted)
 	s.muted.setShard(shard, isMuted)
+	s.suspended.setShard(shard, false)
 	s.dirty.setShard(shard, isDue)
 	s.heldBack.setShard(shard, hasRoot && !isDue)
 	feed := h.feed

@@ -23,8 +23,9 @@ type Account struct {
 	// The remaining fields are guarded by Budget.mutex.
 	// reservedBytes includes residentBytes and guaranteedBytes.
 	reservedBytes, residentBytes, guaranteedBytes int
-	rangeRequestBytes                             int
-	isClosed                                      bool
+	// followerBytes is the part of residentBytes that ReserveFollowerState has reserved.
+	followerBytes, rangeRequestBytes int
+	isClosed                         bool
 	// request is the last RequestBytes that failed. Once granted, it counts in reservedBytes.
 	request *waiter
 	transferState
@@ -53,8 +54,9 @@ func (a *Account) Close() {
 	a.cancelRequest()
 	a.addReservedBytes(-a.reservedBytes)
 	a.budget.residentBytes -= int64(a.residentBytes)
+	a.budget.followerBytes -= int64(a.followerBytes)
 	a.budget.rangeRequests.addBytes(-int64(a.rangeRequestBytes))
-	a.residentBytes, a.rangeRequestBytes, a.isClosed = 0, 0, true
+	a.residentBytes, a.followerBytes, a.rangeRequestBytes, a.isClosed = 0, 0, 0, true
 }
 
 // addReservedBytes requires Budget.mutex, as do the other unexported methods.
@@ -167,15 +169,35 @@ func (a *Account) ReserveRequest(ctx context.Context, priority Priority, byteCou
 }
 
 // ReserveResident reserves bytes that an idle stream keeps until Close. No eviction frees those, so it fails
-// with overloaded at once if they would exceed half of the budget. A negative byteCount returns such bytes.
+// with overloaded at once if they would exceed half of the budget, or 13/16 with the followers' state. A negative byteCount returns such bytes.
 func (a *Account) ReserveResident(byteCount int) error {
 	b := a.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	return a.addResidentBytes(byteCount, min(b.config.LimitBytes/2+b.followerBytes, b.config.LimitBytes/16*13))
+}
+
+// ReserveFollowerState is ReserveResident for the state that a follow keeps per shard. It fails if the resident bytes would exceed
+// three quarters of the budget. That leaves room for the push subscriptions of the admitted follows, each shard of which would
+// otherwise read a page per doorbell.
+func (a *Account) ReserveFollowerState(byteCount int) error {
+	b := a.budget
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	err := a.addResidentBytes(byteCount, b.config.LimitBytes/4*3)
+	if err == nil && !a.isClosed {
+		a.followerBytes, b.followerBytes = a.followerBytes+byteCount, b.followerBytes+int64(byteCount)
+	}
+	return err
+}
+
+// addResidentBytes requires Budget.mutex.
+func (a *Account) addResidentBytes(byteCount int, limitBytes int64) error {
+	b := a.budget
 	if a.isClosed {
 		return nil
 	}
-	if limitBytes := b.config.LimitBytes / 2; b.residentBytes+int64(byteCount) > limitBytes {
+	if byteCount > 0 && b.residentBytes+int64(byteCount) > limitBytes {
 		b.stats.RefusalCount++
 		return apierror.New(apierror.Overloaded, "the stream needs %d bytes, and this node's open streams hold %d; limit is %d", byteCount, b.residentBytes, limitBytes)
 	}
@@ -227,7 +249,7 @@ func (a *Account) Release(byteCount int) { a.Charge(-byteCount) }
 
 func getPagePriority(isLive bool) Priority {
 	if isLive {
-		return Interactive
+		return livePage
 	}
 	return Bulk
 }

@@ -25,6 +25,9 @@ const (
 	// Bulk is the priority of everything else. It leaves an eighth of the budget to Interactive.
 	Bulk
 	priorityCount
+	// livePage is between the two, and has no workers. A follow reserves a live page with it before it knows the size. It leaves a sixteenth
+	// of the budget to the data that has arrived, since a push that is discarded for lack of memory is replaced by another such page.
+	livePage
 )
 
 // GetPriority returns the priority of a request or value of byteCount bytes. Up to the size of a live
@@ -73,8 +76,9 @@ type Budget struct {
 	stats BudgetStats
 	// estimatedBytes is the part of stats.UsedBytes that the last check estimated for stalled accounts.
 	estimatedBytes int64
-	// residentBytes is the part of stats.UsedBytes that ReserveResident has reserved.
-	residentBytes int64
+	// residentBytes is the part of stats.UsedBytes that ReserveResident and ReserveFollowerState have reserved, and followerBytes
+	// the part of that for the latter.
+	residentBytes, followerBytes int64
 	// rangeRequests is what AdmitRangeRequest has counted. It is not part of stats.UsedBytes.
 	rangeRequests share
 	// undecodedBytes is the part of stats.UsedBytes that the waiters of rangeRequests hold.
@@ -121,8 +125,11 @@ func (b *Budget) GetRequestBytes(encodedBytes, decodedBytes int) int {
 }
 
 func (b *Budget) getCeilingBytes(priority Priority) int64 {
-	if priority == Bulk {
+	switch priority {
+	case Bulk:
 		return b.config.LimitBytes / 8 * 7
+	case livePage:
+		return b.config.LimitBytes / 16 * 15
 	}
 	return b.config.LimitBytes
 }
@@ -142,7 +149,9 @@ type waiter struct {
 }
 
 func (w *waiter) precedes(other *waiter) bool {
-	return cmp.Or(cmp.Compare(w.priority, other.priority), cmp.Compare(w.totalBytes, other.totalBytes), cmp.Compare(w.sequence, other.sequence)) < 0
+	b := w.account.budget
+	return cmp.Or(cmp.Compare(b.getCeilingBytes(other.priority), b.getCeilingBytes(w.priority)), cmp.Compare(w.totalBytes, other.totalBytes),
+		cmp.Compare(w.sequence, other.sequence)) < 0
 }
 
 type waiterHeap []*waiter
@@ -167,10 +176,11 @@ func (h *waiterHeap) Pop() any {
 	return last
 }
 
-// hasRoom counts a reservation as at most a quarter of the budget, since a larger one might never fit beside
-// the resident bytes. It requires b.mutex, as do the functions below.
+// hasRoom counts a reservation as at most a quarter of the budget, and two thirds of what the resident bytes leave
+// to Bulk, since a larger one might never fit. It requires b.mutex, as do the functions below.
 func (b *Budget) hasRoom(priority Priority, byteCount int) bool {
-	return b.stats.UsedBytes+min(int64(byteCount), b.config.LimitBytes/4) <= b.getCeilingBytes(priority)
+	countedBytes := min(int64(byteCount), b.config.LimitBytes/4, (b.getCeilingBytes(Bulk)-b.residentBytes)*2/3)
+	return b.stats.UsedBytes+countedBytes <= b.getCeilingBytes(priority)
 }
 
 func (b *Budget) addWaiter(w *waiter) {

@@ -128,7 +128,7 @@ func TestWaitersAreGrantedByPriorityAndThenByWhatTheyHold(t *testing.T) {
 	for _, expected := range []struct {
 		releasedBytes int
 		account       *Account
-	}{{mebibyte, live}, {2 * mebibyte, modest}, {mebibyte, greedy}} {
+	}{{3 * mebibyte / 2, live}, {3 * mebibyte / 2, modest}, {mebibyte, greedy}} {
 		require.Empty(t, wake)
 		holder.Release(expected.releasedBytes)
 		<-wake

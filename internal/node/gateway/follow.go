@@ -81,6 +81,7 @@ func authorizeFollow(ctx context.Context, request *rootdiffv1.FollowRequest) err
 	return principal.CheckGroup(request.Group, request.Prefixes)
 }
 
+// admitFollow takes the cursors out of a request without a group.
 func (g *Gateway) admitFollow(ctx context.Context, request *rootdiffv1.FollowRequest, account *admission.Account) (_ *admittedFollow, err error) {
 	if err := authorizeFollow(ctx, request); err != nil {
 		return nil, err
@@ -89,7 +90,7 @@ func (g *Gateway) admitFollow(ctx context.Context, request *rootdiffv1.FollowReq
 	if request.Group != "" {
 		follow.cursorCount, initialCursorCount = groupCursorCount, 0
 	}
-	follow.cursorBytes, err = g.reserveStream(ctx, account, getFollowedShards(request), initialCursorCount)
+	follow.cursorBytes, err = g.reserveFollow(ctx, account, getFollowedShards(request), initialCursorCount)
 	if err == nil {
 		err = reserveRequestCursors(account, request)
 	}
@@ -104,7 +105,20 @@ func (g *Gateway) admitFollow(ctx context.Context, request *rootdiffv1.FollowReq
 			return nil, err
 		}
 	}
+	if request.Group == "" {
+		request.Cursors = nil
+	}
 	return follow, nil
+}
+
+// loadCursors lets go of the request's cursors unless a group may assign their shards later. Any other follow loads them again only
+// to look for a later cursor than a refused one.
+func (f *admittedFollow) loadCursors(context.Context) (map[uint32]client.Cursor, error) {
+	cursors := f.cursors
+	if f.request.Group == "" {
+		f.cursors = nil
+	}
+	return cursors, nil
 }
 
 // run returns once ctx ends, or the follow or output fails.
@@ -114,7 +128,7 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 		Shards: request.Shards, Partition: client.Partition{Index: request.PartitionIndex, Count: request.PartitionCount},
 		Prefixes: request.Prefixes, FormerPrefixes: request.FormerPrefixes, KeysOnly: request.KeysOnly, OldValues: request.OldValues, ReuseBytes: true,
 		AllowResnapshot: request.AllowResnapshot, StandbyOnly: request.StandbyOnly, ConsumerName: auth.GetPrincipal(ctx).QualifyConsumerName(request.ConsumerName), DeferConfirmation: true,
-		OnHeartbeat: output.setHeartbeat, LoadCursors: func(context.Context) (map[uint32]client.Cursor, error) { return f.cursors, nil },
+		OnHeartbeat: output.setHeartbeat, LoadCursors: f.loadCursors,
 	}
 	if request.Group != "" || request.Member != "" || request.KeepAlive || request.StoreCursors || request.FencedSink {
 		var cancel context.CancelCauseFunc

@@ -77,7 +77,7 @@ func (q *query) takeOptional(name string) (value string, found bool) {
 	if len(values) == 0 {
 		return "", false
 	}
-	return values[0], true
+	return strings.Clone(values[0]), true // A stream would keep its whole form in memory.
 }
 
 func (q *query) takeString(name string) string {

@@ -12,6 +12,7 @@ import (
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/client"
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
+	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/jsonform"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
@@ -105,14 +106,16 @@ func (e *httpCall) readForm(limitBytes int) (reservedBytes int, _ error) {
 	return cap(body), e.query.addEncoded(form)
 }
 
-// readStreamForm is readForm for a request that may idle for any time.
-func (e *httpCall) readStreamForm(limitBytes int) error {
+// readStreamForm is readForm for a request that may idle for any time. It returns the resident bytes that it has reserved.
+func (e *httpCall) readStreamForm(limitBytes int) (residentBytes int, _ error) {
 	byteCount, err := e.readForm(limitBytes)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	e.account.Release(byteCount)
-	return e.reserveParameters(byteCount)
+	if e.account.Release(byteCount); byteCount <= admission.StreamOverheadBytes {
+		return 0, nil
+	}
+	return byteCount, e.account.ReserveResident(byteCount)
 }
 
 // selectShards returns the shards of a watch or follow.
@@ -146,7 +149,7 @@ func (e *httpCall) newEventSink(policy sendPolicy) streamSink {
 }
 
 func (g *Gateway) serveWatch(e *httpCall) error {
-	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
+	if _, err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
 		return err
 	}
 	request := &rootdiffv1.WatchRequest{Shards: e.query.takeShards(), Cursors: e.query.takeList("cursor")}
@@ -189,7 +192,8 @@ func (q *query) takeFollowRequest() *rootdiffv1.FollowRequest {
 }
 
 func (g *Gateway) serveFollow(e *httpCall) error {
-	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
+	formBytes, err := e.readStreamForm(g.getFormLimitBytes())
+	if err != nil {
 		return err
 	}
 	request := e.query.takeFollowRequest()
@@ -202,6 +206,10 @@ func (g *Gateway) serveFollow(e *httpCall) error {
 	}
 	shards, err := g.selectShards(e.request.Context(), getFollowedShards(request))
 	if err != nil {
+		return err
+	}
+	// The state of the shards includes their cursors, so a follow that resumes needs no more memory than a new one.
+	if err := e.account.ReserveResident(-min(formBytes, len(shards)*cursorParameterBytes)); err != nil {
 		return err
 	}
 	e.response.Header().Set("Rootdiff-Shard-Count", strconv.Itoa(len(shards)))

@@ -12,6 +12,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/keyspace"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -33,9 +34,14 @@ const (
 	allShardScanBytes = 32 << 20
 	// countBytes covers the readers of all shards, and the outlines of those that are being counted.
 	countBytes = 2 << 20
-	// streamBytesPerShard covers the state of a watch or follow, with cursors that have up to shortFilterBytes of prefixes.
-	streamBytesPerShard = 384
-	shortFilterBytes    = 64
+	// watchBytesPerShard covers the state of a watch.
+	watchBytesPerShard = 384
+	// shortFilterBytes is the part of a cursor's prefixes that is charged once per selected shard, and not per cursor.
+	shortFilterBytes = 64
+	// pollBytesPerShard covers the maps of a pollSession.
+	pollBytesPerShard = 64
+	// cursorParameterBytes is the size of a usual cursor in a form.
+	cursorParameterBytes = 128
 	// shortKeyBytes is the part of a key in a cursor that is not charged, so that usual follows reserve nothing while they run.
 	shortKeyBytes = 256
 	// groupCursorCount is the number of cursors that a group's member keeps per assigned shard.
@@ -129,19 +135,32 @@ func countEscapedBytes(data []byte) (byteCount int) {
 	return byteCount
 }
 
-// reserveStream charges the state of a watch or follow, with cursorCount cursors per shard. It returns what each
+// reserveWatch charges the state of a watch.
+func (g *Gateway) reserveWatch(ctx context.Context, account *admission.Account, selection wire.ShardSelection) error {
+	shards, err := g.selectShards(ctx, selection)
+	if err != nil {
+		return err
+	}
+	return account.ReserveResident(admission.StreamOverheadBytes + len(shards)*watchBytesPerShard)
+}
+
+// reserveFollow charges the state of a follow, with cursorCount cursors per shard. It returns what each
 // further cursor takes for its prefixes.
-func (g *Gateway) reserveStream(ctx context.Context, account *admission.Account, selection wire.ShardSelection, cursorCount int) (cursorBytes int, _ error) {
+func (g *Gateway) reserveFollow(ctx context.Context, account *admission.Account, selection wire.ShardSelection, cursorCount int) (cursorBytes int, _ error) {
 	shards, err := g.selectShards(ctx, selection)
 	if err != nil {
 		return 0, err
 	}
 	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
-	cursorBytes = base64.RawURLEncoding.EncodedLen(max(min(prefixBytes+len(selection.Prefixes), wire.MaxCursorFilterBytes)-shortFilterBytes, 0))
-	return cursorBytes, account.ReserveResident(admission.StreamOverheadBytes + len(shards)*(streamBytesPerShard+cursorCount*cursorBytes) + prefixBytes)
+	filterBytes := min(prefixBytes+len(selection.Prefixes), wire.MaxCursorFilterBytes)
+	cursorBytes = base64.RawURLEncoding.EncodedLen(max(filterBytes-shortFilterBytes, 0))
+	if err := account.ReserveResident(admission.StreamOverheadBytes + len(shards)*cursorCount*cursorBytes + prefixBytes); err != nil {
+		return 0, err
+	}
+	return cursorBytes, account.ReserveFollowerState(len(shards) * (rpc.FollowedShardBytes + base64.RawURLEncoding.EncodedLen(min(filterBytes, shortFilterBytes))))
 }
 
-// reserveRequestCursors charges what reserveStream does not cover of a follow's request: its former prefixes, and the long cursors of
+// reserveRequestCursors charges what reserveFollow does not cover of a follow's request: its former prefixes, and the long cursors of
 // earlier releases.
 func reserveRequestCursors(account *admission.Account, request *rootdiffv1.FollowRequest) error {
 	const shortCursorBytes = 2 * wire.MaxCursorFilterBytes

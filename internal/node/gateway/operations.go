@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strings"
 	"time"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -270,7 +271,7 @@ func (g *Gateway) readDiff(ctx context.Context, account *admission.Account, requ
 	})
 }
 
-// indexCursors returns cursors by shard.
+// indexCursors returns copies of cursors by shard, which keep no request in memory.
 func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
 	cursorsByShard := map[uint32]client.Cursor{}
 	for _, cursor := range cursors {
@@ -281,13 +282,13 @@ func indexCursors(cursors []string) (map[uint32]client.Cursor, error) {
 		if _, found := cursorsByShard[info.Shard]; found {
 			return nil, newInvalidArgument("more than one cursor is for shard %d", info.Shard)
 		}
-		cursorsByShard[info.Shard] = client.Cursor(cursor)
+		cursorsByShard[info.Shard] = client.Cursor(strings.Clone(cursor))
 	}
 	return cursorsByShard, nil
 }
 
 func (g *Gateway) watchRoots(ctx context.Context, request *rootdiffv1.WatchRequest, sink streamSink, encode func([]byte, []client.Doorbell) []byte) error {
-	if _, err := g.reserveStream(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}, 1); err != nil {
+	if err := g.reserveWatch(ctx, sink.account, wire.ShardSelection{Shards: request.Shards}); err != nil {
 		return err
 	}
 	cursors, err := indexCursors(request.Cursors)

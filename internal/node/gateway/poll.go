@@ -155,7 +155,7 @@ func (q *query) takeWait(defaultWait time.Duration) time.Duration {
 }
 
 func (g *Gateway) servePoll(e *httpCall) error {
-	if err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
+	if _, err := e.readStreamForm(g.getFormLimitBytes()); err != nil {
 		return err
 	}
 	request, continuation, timeout := e.query.takeFollowRequest(), e.query.takeString("continuation"), e.query.takeWait(defaultPollWait)

@@ -15,11 +15,16 @@ const (
 	maxParkedTime = time.Minute
 	// The caches of the parked sessions hold at most the budget divided by parkedBudgetDivisor, and so do the memberships.
 	parkedBudgetDivisor = 8
+	// Replacing a session costs a page per shard, so each shard delays its eviction by evictionDelayPerShard, up to maxEvictionDelay.
+	evictionDelayPerShard = 10 * time.Millisecond
+	maxEvictionDelay      = 5 * time.Second
 )
 
 // parkedSessions holds the poll sessions between their polls. Its mutex precedes theirs. The zero value is empty.
 //
 // The oldest cache is evicted first. It is the whole session, or only the pages of a member's. No membership is evicted.
+// A session counts as a cache only after its eviction delay. In an overload most consumers are between two polls, and would
+// otherwise evict each other's sessions faster than those can start. Its memory is reserved in either case.
 type parkedSessions struct {
 	mutex sync.Mutex
 	byKey map[pollKey][]*pollSession
@@ -32,9 +37,9 @@ type parkedSessions struct {
 type parkedEntry struct {
 	key          pollKey
 	continuation string
-	// element is nil unless the session is in byAge, and expiry unless it is parked.
+	// element is nil unless the session is in byAge, and expiry unless it is parked. evictionTimer may be nil.
 	element                     *list.Element
-	expiry                      *time.Timer
+	expiry, evictionTimer       *time.Timer
 	cacheBytes, membershipBytes int64
 }
 
@@ -52,15 +57,32 @@ func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation s
 			p.removeSession(s).cancel()
 		}
 	})
-	s.parkedEntry = parkedEntry{key: key, continuation: continuation, element: p.byAge.PushBack(s), expiry: expiry}
-	s.cacheBytes, s.membershipBytes = s.getParkedBytes()
-	p.byKey[key], p.sizeBytes, p.membershipBytes = append(p.byKey[key], s), p.sizeBytes+s.cacheBytes, p.membershipBytes+s.membershipBytes
+	s.parkedEntry = parkedEntry{key: key, continuation: continuation, expiry: expiry}
+	_, s.membershipBytes = s.getParkedBytes()
+	p.byKey[key], p.membershipBytes = append(p.byKey[key], s), p.membershipBytes+s.membershipBytes
+	delay := s.getEvictionDelay()
+	if delay == 0 {
+		p.addCache(s, budgetBytes)
+		return
+	}
+	s.evictionTimer = time.AfterFunc(delay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if s.expiry == expiry {
+			p.addCache(s, budgetBytes)
+		}
+	})
+}
+
+// addCache makes s evictable. It requires the mutex, as do evictCache, removeCache and removeSession.
+func (p *parkedSessions) addCache(s *pollSession, budgetBytes int64) {
+	s.cacheBytes, _ = s.getParkedBytes()
+	s.element, p.sizeBytes = p.byAge.PushBack(s), p.sizeBytes+s.cacheBytes
 	for p.sizeBytes > budgetBytes/parkedBudgetDivisor && p.byAge.Len() > 1 {
 		p.evictCache(p.byAge.Front().Value.(*pollSession))
 	}
 }
 
-// evictCache requires the mutex, as do removeCache and removeSession.
 func (p *parkedSessions) evictCache(s *pollSession) {
 	if s.request.Group == "" {
 		p.removeSession(s).cancel()
@@ -80,6 +102,9 @@ func (p *parkedSessions) removeCache(s *pollSession) {
 // removeSession returns s.
 func (p *parkedSessions) removeSession(s *pollSession) *pollSession {
 	s.expiry.Stop()
+	if s.evictionTimer != nil {
+		s.evictionTimer.Stop()
+	}
 	p.removeCache(s)
 	if p.byKey[s.key] = slices.DeleteFunc(p.byKey[s.key], func(other *pollSession) bool { return other == s }); len(p.byKey[s.key]) == 0 {
 		delete(p.byKey, s.key)

@@ -15,6 +15,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/bulkencode"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
 )
@@ -57,6 +58,8 @@ type pollSession struct {
 	response *rootdiffv1.PollResponse
 	batches  []byte
 	hasNews  bool
+	// changeBytes is the size of the changes in the running or the last response.
+	changeBytes int
 	// excessBytes counts toward maxExcessBytes while isFirstRound.
 	isFirstRound bool
 	excessBytes  int
@@ -88,6 +91,9 @@ func (g *Gateway) startPollSession(ctx context.Context, request *rootdiffv1.Foll
 	var shards []uint32
 	if err == nil {
 		shards, err = g.selectShards(ctx, getFollowedShards(request))
+	}
+	if err == nil {
+		err = account.ReserveFollowerState(len(shards) * pollBytesPerShard)
 	}
 	if err != nil {
 		cancel()
@@ -140,6 +146,7 @@ func (s *pollSession) collectResponse(ctx context.Context, arrivedAt, deadline t
 	defer s.mutex.Unlock()
 	isFirst, wasEvicted := s.arrivedAt.IsZero(), s.isEvicted
 	s.response, s.hasNews, s.isEvicted, s.arrivedAt, s.roundStartedAt = new(rootdiffv1.PollResponse), s.needsCursors, false, arrivedAt, time.Now()
+	s.changeBytes = 0
 	if hasStoredCursors(s.request) {
 		clear(s.cursors)
 	}
@@ -317,6 +324,7 @@ func (s *pollSession) appendBatch(ctx context.Context, batch *client.Batch) (err
 	chargedBytes := cap(s.batches)
 	s.batches = s.encode(bulkencode.GrowForChanges(s.batches, batch.Changes), batch)
 	s.Charge(cap(s.batches) - chargedBytes)
+	s.changeBytes += bulkencode.EstimateChanges(batch.Changes)
 	s.cursors[batch.Shard], s.hasNews, s.hasDelivered = batch.Cursor, s.hasNews || isNews, true
 	return nil
 }
@@ -385,11 +393,21 @@ func (s *pollSession) addPageBytes(isReserved bool, byteCount int) bool {
 	return isReserved
 }
 
+// getEvictionDelay returns 0 after a large response. That was worth the start of a session, whose next pages are probably large too.
+func (s *pollSession) getEvictionDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.changeBytes >= streamChunkBytes/2 {
+		return 0
+	}
+	return min(time.Duration(len(s.shards))*evictionDelayPerShard, maxEvictionDelay)
+}
+
 // getParkedBytes bounds what the session holds until its next poll. An eviction frees cacheBytes.
 func (s *pollSession) getParkedBytes() (cacheBytes, membershipBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stateBytes := int64(admission.StreamOverheadBytes + len(s.shards)*streamBytesPerShard + s.request.SizeVT())
+	stateBytes := int64(admission.StreamOverheadBytes + len(s.shards)*(rpc.FollowedShardBytes+pollBytesPerShard) + s.request.SizeVT())
 	if s.request.Group == "" {
 		return stateBytes + int64(s.maxPageBytes), 0
 	}

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// FollowedShardBytes is the heap that a Follow takes per shard, with a cursor that has no filter.
+const FollowedShardBytes = 640
+
 // PageQuota bounds the pages that a Follow of a node's embedded client holds. No method blocks.
 type PageQuota interface {
 	// RequestPage reserves byteCount bytes. If it returns false, wake gets a signal once a repeat succeeds.
