@@ -120,7 +120,7 @@ type followedShard struct {
 	needsCurrentRoot, isResumed bool
 	// isTargetRefused is true from the refusal of a diff to a doorbell's root until the next page, which asks for the current root.
 	isTargetRefused bool
-	// isCopyAtCursor is true if the last batch was caught up, and no handler call has failed since, so the copy has nothing after cursor.
+	// isCopyAtCursor is true from a batch that was caught up until a failed handler call or a snapshot. The copy then has nothing after cursor.
 	isCopyAtCursor bool
 	// isCallDone is true once call has its result.
 	isCallDone, isWaiting, isReady, isHandling, isBackingOff bool
@@ -465,7 +465,7 @@ func (f *follower) newBatch(w *worker, shard *followedShard, target wire.Root, d
 
 // handleBatch calls the handler with w.batch and the changes of page, and records the result.
 func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1.PageReadResult, startedAt time.Duration) {
-	cursor, target, isDone, isCaughtUp := w.batch.Cursor, w.batch.Position, w.batch.Done, w.batch.CaughtUp
+	cursor, target, isDone, isCaughtUp, isSnapshotBegin := w.batch.Cursor, w.batch.Position, w.batch.Done, w.batch.CaughtUp, w.batch.SnapshotBegin
 	shard.isHandling, shard.withheldBatch = true, batchNotWithheld
 	f.handlerCount, f.lastHandlerCallAt = f.handlerCount+1, startedAt
 	f.enqueueShard(shard)
@@ -485,7 +485,7 @@ func (f *follower) handleBatch(w *worker, shard *followedShard, page *rootdiffv1
 		f.scheduleReload(err, fmt.Sprintf("handler of shard %d", shard.reader.shard), int(shard.handlerFailureCount))
 		return
 	}
-	shard.cursor, shard.handlerFailureCount, shard.isCopyAtCursor = cursor, 0, isCaughtUp
+	shard.cursor, shard.handlerFailureCount, shard.isCopyAtCursor = cursor, 0, isCaughtUp || shard.isCopyAtCursor && !isSnapshotBegin
 	if isDone {
 		shard.recordStoredDiff(target, startedAt)
 		shard.hasKnownAge = true
