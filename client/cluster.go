@@ -33,8 +33,9 @@ type cluster struct {
 	id         ClusterID
 	shardCount uint32
 	// versionBase is the Batch.Version of generation 0. It only rises.
-	versionBase atomic.Uint64
-	routing     atomic.Pointer[routingTable]
+	versionBase      atomic.Uint64
+	versionBaseQuery versionBaseQuery
+	routing          atomic.Pointer[routingTable]
 	// lifetime carries the cluster ID as metadata. Its cause is an *Error.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
@@ -68,6 +69,7 @@ func newCluster(client *Client, topology *rootdiffv1.Topology) *cluster {
 		nodes: map[uint32]*node{}, fallbackReplicas: map[fallbackKey]fallbackReplica{}}
 	c.routing.Store(newRoutingTable(topology, client.config.Zone))
 	c.versionBase.Store(topology.VersionBase)
+	c.versionBaseQuery.isNeeded.Store(topology.IsUnconfirmed)
 	c.lifetime, c.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(client.lifetime, wire.ClusterIDHeader, c.id.String()))
 	c.hub.cluster, c.pushes.cluster = c, c
 	c.monitor = time.AfterFunc(time.Hour, c.runMonitor)

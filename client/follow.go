@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/apierror"
-	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -52,12 +51,7 @@ func (c *Client) Follow(ctx context.Context, options FollowOptions, handler func
 	if err != nil {
 		return err
 	}
-	// A restore may have raised the versions since the last topology. If no node answers, the first one that returns causes a refresh.
-	if versionBase, isSet := rpc.GetVersionBase(ctx); isSet {
-		cluster.raiseVersionBase(versionBase)
-	} else if options.FencedSink && hadTopology {
-		_, _ = c.GetTopology(ctx)
-	}
+	cluster.updateVersionBase(ctx, options.FencedSink && hadTopology)
 	if options.LoadCursors != nil {
 		checker := &cursorChecker{cluster: cluster, options: options, selection: selection, handler: handler, replacedCursors: map[Cursor]bool{}}
 		options.LoadCursors = checker.loadCursors

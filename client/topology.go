@@ -225,6 +225,9 @@ func (c *Client) installTopology(topology *rootdiffv1.Topology) *Error {
 	}
 	c.refreshMutex.Unlock()
 	if current != nil {
+		if err == nil {
+			current.versionBaseQuery.isNeeded.Store(topology.IsUnconfirmed)
+		}
 		// This also runs for an unchanged topology, since getNode may have raced with the last change.
 		current.dropMovedNodes()
 	}

@@ -98,8 +98,10 @@ type Topology struct {
 	// The gRPC addresses of some members that are cut off from the responder's side of the cluster. They may have recovered
 	// without it, and then have a higher version. This field changes without a new version.
 	SilentAddresses []string `protobuf:"bytes,47,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True if the responder may lack a change that the cluster has acknowledged. This field changes without a new version.
+	IsUnconfirmed bool `protobuf:"varint,48,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -249,6 +251,13 @@ func (x *Topology) GetSilentAddresses() []string {
 		return x.SilentAddresses
 	}
 	return nil
+}
+
+func (x *Topology) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
 }
 
 type Node struct {
@@ -1892,7 +1901,7 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/rootdiff/v1/replica.proto\x12\vrootdiff.v1\"9\n" +
 	"\x12GetTopologyRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xc3\a\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xea\a\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x18\n" +
@@ -1912,7 +1921,8 @@ const file_api_rootdiff_v1_replica_proto_rawDesc = "" +
 	"\x11expiry_rule_count\x18* \x01(\rR\x0fexpiryRuleCount\x126\n" +
 	"\rstandby_nodes\x18- \x03(\v2\x11.rootdiff.v1.NodeR\fstandbyNodes\x12k\n" +
 	"\x18standby_loss_generations\x18. \x03(\v21.rootdiff.v1.Topology.StandbyLossGenerationsEntryR\x16standbyLossGenerations\x12)\n" +
-	"\x10silent_addresses\x18/ \x03(\tR\x0fsilentAddresses\x1aF\n" +
+	"\x10silent_addresses\x18/ \x03(\tR\x0fsilentAddresses\x12%\n" +
+	"\x0eis_unconfirmed\x180 \x01(\bR\risUnconfirmed\x1aF\n" +
 	"\x18RecoveryGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +

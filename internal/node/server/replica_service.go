@@ -24,6 +24,7 @@ type replicaService struct {
 var errNotInitialized = apierror.New(apierror.Unavailable, `this node has no shard map yet; a new cluster needs "rootdiff cluster init"`)
 
 func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetTopologyRequest) (*rootdiffv1.Topology, error) {
+	isUnconfirmed := !s.node.agent.HasCurrentTokens() // The evidence must precede the topology.
 	topology := s.node.agent.GetTopology()
 	if topology == nil {
 		return nil, errNotInitialized
@@ -36,21 +37,21 @@ func (s *replicaService) GetTopology(_ context.Context, request *rootdiffv1.GetT
 	}
 	silentAddresses := s.node.agent.ListSilentAddresses()
 	if request.KnownVersion < topology.Version {
-		return addSilentAddresses(topology, silentAddresses), nil
+		return addResponderState(topology, silentAddresses, isUnconfirmed), nil
 	}
 	return &rootdiffv1.Topology{
 		ClusterId: topology.ClusterId, Version: topology.Version, ShardCount: topology.ShardCount,
 		ReplicaCount: topology.ReplicaCount, RetentionMs: topology.RetentionMs, RelayNodeIds: topology.RelayNodeIds, FormatVersion: topology.FormatVersion,
-		SilentAddresses: silentAddresses,
+		SilentAddresses: silentAddresses, IsUnconfirmed: isUnconfirmed,
 	}, nil
 }
 
-// addSilentAddresses returns topology, or a shallow copy with addresses.
-func addSilentAddresses(topology *rootdiffv1.Topology, addresses []string) *rootdiffv1.Topology {
-	if len(addresses) == 0 {
+// addResponderState returns topology, or a shallow copy with the other arguments.
+func addResponderState(topology *rootdiffv1.Topology, silentAddresses []string, isUnconfirmed bool) *rootdiffv1.Topology {
+	if len(silentAddresses) == 0 && !isUnconfirmed {
 		return topology
 	}
-	copied := &rootdiffv1.Topology{SilentAddresses: addresses}
+	copied := &rootdiffv1.Topology{SilentAddresses: silentAddresses, IsUnconfirmed: isUnconfirmed}
 	for field, value := range topology.ProtoReflect().Range {
 		copied.ProtoReflect().Set(field, value)
 	}
