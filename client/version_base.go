@@ -26,11 +26,11 @@ type versionBaseQuery struct {
 func (c *cluster) updateVersionBase(ctx context.Context, needsTopology bool) {
 	versionBase, isSet := rpc.GetVersionBase(ctx)
 	if isSet {
-		c.raiseVersionBase(versionBase)
+		c.raiseVersionBase(versionBase.Value)
 	} else if needsTopology {
 		_, _ = c.client.GetTopology(ctx)
 	}
-	if !isSet && c.versionBaseQuery.isNeeded.Load() {
+	if isSet && versionBase.IsUnconfirmed || !isSet && c.versionBaseQuery.isNeeded.Load() {
 		select {
 		case <-c.startVersionBaseQuery():
 		case <-ctx.Done():

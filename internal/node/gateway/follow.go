@@ -160,7 +160,8 @@ func (f *admittedFollow) run(ctx context.Context, output followOutput) error {
 	// This node may have missed a restore. A group needs the metadata leader in any case, whereas other follows must work without it.
 	for request.FencedSink && g.hasCurrentState != nil && !g.hasCurrentState() && wait.Sleep(ctx, stateCheckInterval) {
 	}
-	ctx = rpc.WithVersionBase(ctx, g.getTopology().GetVersionBase())
+	isUnconfirmed := g.hasCurrentState != nil && !g.hasCurrentState()
+	ctx = rpc.WithVersionBase(ctx, rpc.VersionBase{Value: g.getTopology().GetVersionBase(), IsUnconfirmed: isUnconfirmed})
 	return g.client.Follow(rpc.WithPageQuota(auth.ForwardQuotaName(ctx), output), options, func(ctx context.Context, batch *client.Batch) error {
 		err := keyCharges.updateCharge(f.account, batch, f.cursorCount)
 		if err == nil && (!batch.CaughtUp || batch.SnapshotEnd) {

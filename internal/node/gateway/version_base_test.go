@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -20,13 +21,13 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/node/admission"
 	"github.com/fourwinds-freight/rootdiff/internal/node/gateway"
 	"github.com/fourwinds-freight/rootdiff/internal/security/auth"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster"
 	"github.com/fourwinds-freight/rootdiff/internal/tools/localcluster/clustertest"
 )
 
-// checkVersionOfStaleNode follows through a node that learns of a higher version base only after it has twice reported a stale state.
-func checkVersionOfStaleNode(t *testing.T, endpoints []string, query string) error {
+// checkVersionOfStaleNode follows through a node that learns of a higher version base only after it has staleCheckCount times reported
+// a stale state. The other nodes have that base if isDistributed.
+func checkVersionOfStaleNode(t *testing.T, endpoints []string, query string, staleCheckCount int64, isDistributed bool) error {
 	embedded, err := client.New(client.Config{Endpoints: endpoints})
 	require.NoError(t, err)
 	defer embedded.Close()
@@ -34,7 +35,9 @@ func checkVersionOfStaleNode(t *testing.T, endpoints []string, query string) err
 	require.NoError(t, err)
 	current := proto.CloneOf(stale)
 	current.VersionBase += 1 << 40
-	const staleCheckCount = 2
+	if isDistributed {
+		require.NoError(t, embedded.RaiseVersions(t.Context(), current.VersionBase))
+	}
 	var checkCount atomic.Int64
 	server := httptest.NewUnstartedServer(gateway.New(gateway.Config{
 		Client: embedded, Scheduler: admission.NewScheduler(t.Context(), nil, 2, nil),
@@ -71,6 +74,6 @@ func checkVersionOfStaleNode(t *testing.T, endpoints []string, query string) err
 
 func TestFollowWaitsForTheCurrentVersionBase(t *testing.T) {
 	endpoints := clustertest.Start(t, localcluster.Config{NodeCount: 1, ShardCount: 1}).Endpoints()
-	require.NoError(t, checkVersionOfStaleNode(t, endpoints, "group=sink&member=a&fenced_sink=true"))
-	knownbug.ExpectFailure(t, "vbulk-7", checkVersionOfStaleNode(t, endpoints, ""))
+	require.NoError(t, checkVersionOfStaleNode(t, endpoints, "group=sink&member=a&fenced_sink=true", 2, false))
+	require.NoError(t, checkVersionOfStaleNode(t, endpoints, "", math.MaxInt64, true))
 }

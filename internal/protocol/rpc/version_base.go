@@ -4,14 +4,20 @@ import "context"
 
 type versionBaseKey struct{}
 
-// WithVersionBase returns a context whose Follow uses at least this Topology.version_base, without a request for it.
+// VersionBase has the fields version_base and is_unconfirmed of a Topology.
+type VersionBase struct {
+	Value         uint64
+	IsUnconfirmed bool
+}
+
+// WithVersionBase returns a context whose Follow uses at least versionBase, and requests a topology only if that is unconfirmed.
 // It is for a node's embedded client, which may be older than a restore.
-func WithVersionBase(ctx context.Context, versionBase uint64) context.Context {
+func WithVersionBase(ctx context.Context, versionBase VersionBase) context.Context {
 	return context.WithValue(ctx, versionBaseKey{}, versionBase)
 }
 
 // GetVersionBase returns the argument of WithVersionBase.
-func GetVersionBase(ctx context.Context) (versionBase uint64, isSet bool) {
-	versionBase, isSet = ctx.Value(versionBaseKey{}).(uint64)
+func GetVersionBase(ctx context.Context) (versionBase VersionBase, isSet bool) {
+	versionBase, isSet = ctx.Value(versionBaseKey{}).(VersionBase)
 	return versionBase, isSet
 }
