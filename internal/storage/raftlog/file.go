@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sort"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,8 @@ const (
 // handle while it holds syncMutex, handleMutex and readMutex.
 type logFile struct {
 	handle vfs.File
+	// inode is getInode of handle, and changes with it.
+	inode atomic.Uint64
 	// appender, unless nil, writes the frames. syncMutex guards it.
 	appender *directio.Appender
 	// indexBuilder is set for a file that bypasses the page cache, whose index would otherwise be read from the device.
@@ -114,6 +117,7 @@ func (log *Log) createFile(freePath string, lineage, number uint64, capacity int
 	if err := log.config.FS.Rename(freePath, log.getPath(number, logSuffix)); err != nil {
 		return nil, err
 	}
+	file.inode.Store(getInode(handle))
 	return file, fsync.SyncDirectory(log.config.FS, log.config.Directory)
 }
 

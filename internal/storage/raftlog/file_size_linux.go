@@ -15,13 +15,17 @@ func GetSystemFileSize(path string) (int64, error) {
 	return int64(status.Size), nil
 }
 
-// isOtherFile reports whether path is known to name another file than handle. It reads no times either.
-func isOtherFile(path string, handle vfs.File) bool {
-	var named, opened unix.Statx_t
-	descriptor := handle.Fd()
-	if descriptor == vfs.InvalidFd || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO, &named) != nil ||
-		unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &opened) != nil {
-		return false
+// getInode returns the inode number of handle, or 0 if it is unknown.
+func getInode(handle vfs.File) uint64 {
+	var status unix.Statx_t
+	if descriptor := handle.Fd(); descriptor == vfs.InvalidFd || unix.Statx(int(descriptor), "", unix.AT_EMPTY_PATH, unix.STATX_INO, &status) != nil {
+		return 0
 	}
-	return named.Ino != opened.Ino
+	return status.Ino
+}
+
+// isOtherFile reports whether path is known to name another file than inode, a result of getInode. It reads no times either.
+func isOtherFile(path string, inode uint64) bool {
+	var status unix.Statx_t
+	return inode != 0 && unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO, &status) == nil && status.Ino != inode
 }

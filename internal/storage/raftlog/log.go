@@ -36,7 +36,7 @@ type Log struct {
 
 	// syncMutex serialises frames and their callbacks.
 	syncMutex     sync.Mutex
-	lastFrame     frameIdentity
+	lastFrame     frameIdentity // changes under mutex too
 	marker        vfs.File
 	markerEnabled bool
 	// isMarkerSuspended is true while a later run could not find the marker to erase it.
@@ -71,6 +71,10 @@ type Log struct {
 	evictedPosition  int64
 	stats            Stats
 	erasure          erasureTargets
+	// damages wait for their repair. No callback reports success while there is one.
+	damages []pathDamage
+	// inspectedFrame is lastFrame at the last call of inspectRecentFrames.
+	inspectedFrame frameIdentity
 }
 
 // GetDiskState returns the state determined by Open.
@@ -215,7 +219,7 @@ func (log *Log) Write(batch *Batch) error {
 // Sync makes all earlier batches durable and runs their callbacks. With
 // ManualSync it then creates and releases files as necessary.
 func (log *Log) Sync() error {
-	if err := log.syncPending(); err != nil || !log.config.ManualSync {
+	if err := log.syncAndRepair(); err != nil || !log.config.ManualSync {
 		return err
 	}
 	log.maintainFiles()
@@ -258,26 +262,23 @@ func (log *Log) Close() (err error) {
 	log.closeOnce.Do(func() {
 		close(log.stopSignal)
 		log.workers.Wait()
-		log.maintenanceMutex.Lock()
-		defer log.maintenanceMutex.Unlock()
-		log.syncMutex.Lock()
-		defer log.syncMutex.Unlock()
-
 		log.mutex.Lock()
 		log.closed = true
 		log.mutex.Unlock()
-		err = log.syncPendingLocked()
+		err = errors.Join(log.inspectPaths(nil), log.syncAndRepair())
 		if err == nil && log.Stats().SyncCount > 0 {
 			// A frame that changes nothing proves that the one before it was synced,
 			// even if the marker is lost.
 			log.mutex.Lock()
 			log.appendRecordLocked(&record{kind: kindNodeMetadata, data: log.nodeMetadata})
 			log.mutex.Unlock()
-			err = log.syncPendingLocked()
+			err = log.syncAndRepair()
 		}
-		if err == nil {
-			err = log.restoreFilesLocked()
-		}
+
+		log.maintenanceMutex.Lock()
+		defer log.maintenanceMutex.Unlock()
+		log.syncMutex.Lock()
+		defer log.syncMutex.Unlock()
 		_ = log.recordFailure(ErrClosed)
 		err = errors.Join(err, log.closeFiles())
 	})

@@ -49,8 +49,8 @@ func Open(config Config) (*Log, error) {
 		return nil, fmt.Errorf("open write-ahead log %s: %w", config.Directory, err)
 	}
 	if !config.ManualSync {
-		// syncPending reports its error through the callbacks.
-		log.workers.Go(func() { log.runWorker(log.syncSignal, func() { _ = log.syncPending() }) })
+		// syncAndRepair reports its error through the callbacks.
+		log.workers.Go(func() { log.runWorker(log.syncSignal, func() { _ = log.syncAndRepair() }) })
 		log.workers.Go(func() { log.runWorker(log.maintenanceSignal, log.maintainFiles) })
 	}
 	return log, nil
@@ -173,6 +173,7 @@ func (replay *recovery) replayFile(number uint64) error {
 	// A file can hold frames only if it is the first or its predecessor is sealed.
 	reachable := len(log.files) == 0 || (log.lastFrame.header.sealed && log.lastFrame.fileNumber == number-1)
 	file := &logFile{handle: handle, number: number, startPosition: log.pending.position}
+	file.inode.Store(getInode(handle))
 	log.files = append(log.files, file)
 	window := &replay.window
 	if err := window.selectFile(handle); err != nil {

@@ -37,17 +37,22 @@ func (log *Log) VerifyFile(minNumber uint64) (number uint64, err error) {
 
 	log.maintenanceMutex.Lock()
 	defer log.maintenanceMutex.Unlock()
+	return file.number, log.repairFileLocked(file, damage)
+}
+
+// repairFileLocked writes file again from its handle, or else releases it, unless it is released already. It requires maintenanceMutex.
+func (log *Log) repairFileLocked(file *logFile, damage error) error {
 	log.syncMutex.Lock()
-	err = log.replaceFileLocked(file, damage)
+	err := log.replaceFileLocked(file, damage)
 	log.syncMutex.Unlock()
 	if errors.Is(err, ErrDamaged) && log.GetFailure() == nil {
 		if releaseErr := log.releaseDamagedFile(file); releaseErr != nil {
-			return file.number, log.recordFailure(fmt.Errorf("file %d: %w", file.number, errors.Join(err, releaseErr, log.removeIndex(file.number))))
+			return log.recordFailure(fmt.Errorf("file %d: %w", file.number, errors.Join(err, releaseErr, log.removeIndex(file.number))))
 		}
 		log.warnOfReplacement(file, damage)
 		err = nil
 	}
-	return file.number, err
+	return err
 }
 
 func (log *Log) warnOfReplacement(file *logFile, damage error) {
@@ -113,6 +118,7 @@ func (log *Log) replaceFileLocked(file *logFile, damage error) error {
 	if err != nil {
 		return log.recordFailure(fmt.Errorf("replace log file %d: %w", file.number, err))
 	}
+	file.inode.Store(getInode(replacement))
 	log.warnOfReplacement(file, damage)
 	return nil
 }

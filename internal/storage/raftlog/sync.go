@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
@@ -25,16 +26,28 @@ type pendingFrame struct {
 
 func (frame *pendingFrame) getEndPosition() int64 { return frame.position + int64(len(frame.buffer)) }
 
+// syncPending is for a holder of maintenanceMutex, and leaves the repair of any damage to syncAndRepair.
 func (log *Log) syncPending() error {
-	log.syncMutex.Lock()
-	defer log.syncMutex.Unlock()
-	return log.syncPendingLocked()
+	_, err := log.syncFrame()
+	return err
 }
 
-// syncPendingLocked writes the pending frame and runs its callbacks. The caller
-// holds syncMutex. After a failure it never writes again: the kernel may have
+// syncAndRepair returns once the callbacks of all earlier batches have run.
+func (log *Log) syncAndRepair() error {
+	for {
+		if needsRepair, err := log.syncFrame(); !needsRepair {
+			return err
+		}
+		log.repairRecordedDamage()
+	}
+}
+
+// syncFrame writes the pending frame and runs its callbacks. If needsRepair, it leaves
+// them to the next frame. After a failure it never writes again: the kernel may have
 // dropped the dirty pages, so a later successful fsync would prove nothing.
-func (log *Log) syncPendingLocked() error {
+func (log *Log) syncFrame() (needsRepair bool, _ error) {
+	log.syncMutex.Lock()
+	defer log.syncMutex.Unlock()
 	log.mutex.Lock()
 	log.appendStructureChecksumLocked()
 	frame, err := log.pending, log.failure
@@ -49,14 +62,15 @@ func (log *Log) syncPendingLocked() error {
 	log.mutex.Unlock()
 
 	if needsWrite {
-		err = log.writeFrame(&frame, file, sealed)
-		if err == nil {
-			err = log.confirmFramePath(file, sealed)
-		}
-		if err != nil {
+		if err = log.writeInspectedFrame(&frame, file, sealed); err != nil {
 			err = log.recordFailure(err)
 		}
 	}
+	log.mutex.Lock()
+	if needsRepair = err == nil && len(log.damages) > 0; needsRepair {
+		log.pending.callbacks, frame.callbacks = slices.Concat(frame.callbacks, log.pending.callbacks), nil
+	}
+	log.mutex.Unlock()
 	for _, done := range frame.callbacks {
 		done(err)
 	}
@@ -70,7 +84,7 @@ func (log *Log) syncPendingLocked() error {
 	if cap(frame.buffer) <= maxIdleBufferBytes {
 		log.idleFrame.buffer = frame.buffer[:0]
 	}
-	return err
+	return needsRepair, err
 }
 
 // assignFileLocked returns the file for frame, and switches to the next file if
@@ -131,7 +145,9 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 	if sealed {
 		_ = file.closeAppender() // Everything is synced.
 	}
+	log.mutex.Lock()
 	log.lastFrame = frameIdentity{lineage: file.lineage, fileNumber: file.number, offset: offset, header: header}
+	log.mutex.Unlock()
 	if err := log.writeMarker(); err != nil {
 		return err
 	}
@@ -146,7 +162,9 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 	if log.durablePosition-log.evictedPosition > log.config.CacheBytes {
 		log.evictedPosition = log.durablePosition - log.config.CacheBytes*7/8
 		for _, group := range log.groups {
-			group.evictEntries(log.evictedPosition)
+			if len(log.damages) == 0 || !group.hasEntryBefore(log.damages[len(log.damages)-1].position) {
+				group.evictEntries(log.evictedPosition)
+			}
 		}
 	}
 	return nil
