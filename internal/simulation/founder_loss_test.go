@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 // founderIndex is the first --join node of node 0, which passes the init request to it.
@@ -42,6 +41,6 @@ func TestMetadataSurvivesTheFoundersDiskOnceTheShardsArePlaced(t *testing.T) {
 		defer cancel()
 		// Only a metadata leader answers this request.
 		_, err = rootdiffv1.NewAdminClient(connection).ListConsumers(ctx, &rootdiffv1.ListConsumersRequest{})
-		knownbug.ExpectFailure(t, "tcore-8", err)
+		require.NoError(t, err)
 	})
 }

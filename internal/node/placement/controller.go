@@ -237,23 +237,28 @@ func computeMeanPeakRate(shards []*peerpb.PlacementRecord, observations map[mult
 
 // planRound is one round of the controller.
 func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
-	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds, PrimarySite: getPrimarySite(d.ClusterState), StandbySite: d.Config.StandbySite}
+	cluster := &planner.Cluster{Nodes: l.describeNodes(d.ClusterState, now), Relays: d.RelayNodeIds, PrimarySite: getPrimarySite(d.ClusterState), StandbySite: d.Config.StandbySite,
+		InitialReplicaCount: int(d.Config.ReplicaCount)}
+	reports := l.getReports(now)
+	observations := indexReports(reports)
 	if len(d.Shards) == 0 {
-		d.placeShards(slices.Clone(cluster.Nodes))
-		if len(d.Shards) == 0 {
+		// The metadata group grows first, so that no shard takes writes in a cluster that depends on the founder's disk.
+		nodes := selectInitialNodes(d.ClusterState, cluster.Nodes)
+		actualCount, expectedCount := countInitialVoters(d.ClusterState, observations[multiraft.MetadataGroup])
+		if nodes != nil && actualCount >= min(expectedCount, minRedundantVoterCount) {
+			d.placeShards(nodes)
+			l.agent.config.Logger.Info("placed the shards", "shard_count", len(d.Shards), "node_count", len(cluster.Nodes))
+		} else if nodes == nil && len(listHosts(d.Metadata)) == 1 {
 			l.finishRemovals(d)
 			return
 		}
-		l.agent.config.Logger.Info("placed the shards", "shard_count", len(d.Shards), "node_count", len(cluster.Nodes))
 	}
-	reports := l.getReports(now)
 	for id, report := range reports {
 		cluster.SubscriberCount += int(report.SubscriberCount)
 		if report.HasBootstrapped && len(getNode(d.ClusterState, id).InitialShards) > 0 {
 			d.editNode(id).InitialShards = nil
 		}
 	}
-	observations := indexReports(reports)
 	cluster.Metadata = describeGroup(d.Metadata, observations[multiraft.MetadataGroup])
 	cluster.Shards = make([]planner.Group, len(d.Shards))
 	for shard, record := range d.Shards {

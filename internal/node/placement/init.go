@@ -36,6 +36,8 @@ const (
 	minimumDuration    = time.Second
 	maximumDuration    = registry.MaxDuration
 	foundingRetryDelay = 20 * time.Millisecond
+	// minRedundantVoterCount voters survive the loss of one.
+	minRedundantVoterCount = 3
 	// delegatedInitHeader marks an Init request that a node passed to one of its --join nodes, which passes it to no other.
 	delegatedInitHeader = "rootdiff-delegated-init"
 )
@@ -213,10 +215,11 @@ func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
 	if count := countActiveNodes(state); len(state.Shards) == 0 && len(reports) >= int(state.InitialNodeCount) && count < int(state.Config.ReplicaCount) {
 		return fmt.Sprintf("waiting for nodes: primary site %s has %d of %d", getPrimarySite(state), count, state.Config.ReplicaCount)
 	}
-	if len(state.Shards) == 0 {
+	groups := indexReports(reports)
+	actualCount, expectedCount := countInitialVoters(state, groups[multiraft.MetadataGroup])
+	if len(state.Shards) == 0 && (len(reports) < int(state.InitialNodeCount) || actualCount >= expectedCount) {
 		return fmt.Sprintf("waiting for nodes: %d of %d have joined and are live", len(reports), state.InitialNodeCount)
 	}
-	groups := indexReports(reports)
 	leaderlessCount := 0
 	for _, record := range state.Shards {
 		if groups[record.Group].leader == nil {
@@ -226,22 +229,31 @@ func describeInitWait(state *peerpb.ClusterState, reports nodeReports) string {
 	if leaderlessCount > 0 {
 		return fmt.Sprintf("waiting for leaders: %d of %d shards have none", leaderlessCount, len(state.Shards))
 	}
-	expected := min(planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount))), limitMetadataVoters(state))
-	metadata := groups[multiraft.MetadataGroup]
-	if actual := min(len(metadata.leader.GetCaughtUp()), metadata.countVoters()); actual < expected {
-		return fmt.Sprintf("waiting for the metadata group: %d of %d voters are current", actual, expected)
+	if actualCount < expectedCount {
+		return fmt.Sprintf("waiting for the metadata group: %d of %d voters are current", actualCount, expectedCount)
 	}
 	return ""
 }
 
-// placeShards creates the shard map once enough nodes are live, and assigns each disk its initial replicas.
-func (d *draft) placeShards(nodes []planner.Node) {
-	nodes = slices.DeleteFunc(nodes, func(node planner.Node) bool { return node.Health != planner.Live || node.IsDraining })
+// countInitialVoters returns how many current voters the metadata group has, and how many that of a new cluster needs.
+func countInitialVoters(state *peerpb.ClusterState, observed groupObservation) (actualCount, expectedCount int) {
+	return min(len(observed.leader.GetCaughtUp()), observed.countVoters()),
+		min(planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount))), limitMetadataVoters(state))
+}
+
+// selectInitialNodes returns copies of the nodes that get the shards, or nil until enough nodes are live.
+func selectInitialNodes(state *peerpb.ClusterState, nodes []planner.Node) []planner.Node {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node planner.Node) bool { return node.Health != planner.Live || node.IsDraining })
 	liveCount := len(nodes)
-	nodes = slices.DeleteFunc(nodes, func(node planner.Node) bool { return node.Site != getPrimarySite(d.ClusterState) })
-	if liveCount < int(d.InitialNodeCount) || len(nodes) < int(d.Config.ReplicaCount) {
-		return
+	nodes = slices.DeleteFunc(nodes, func(node planner.Node) bool { return node.Site != getPrimarySite(state) })
+	if liveCount < int(state.InitialNodeCount) || len(nodes) < int(state.Config.ReplicaCount) {
+		return nil
 	}
+	return nodes
+}
+
+// placeShards creates the shard map on the result of selectInitialNodes, and assigns each disk its initial replicas.
+func (d *draft) placeShards(nodes []planner.Node) {
 	for index := range nodes {
 		nodes[index].IsDiskLow, nodes[index].IsDiskFull = false, false
 	}

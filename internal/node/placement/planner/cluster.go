@@ -138,6 +138,8 @@ type Cluster struct {
 	Metadata        Group
 	Relays          []uint32
 	SubscriberCount int
+	// InitialReplicaCount is the number of replicas per shard while Shards is empty.
+	InitialReplicaCount int
 	// Only the nodes of PrimarySite get a role. Those of StandbySite, unless that is empty, get the standby replicas.
 	PrimarySite, StandbySite string
 	// PeakMeanWriteRate is the least mean rate against which a shard counts as hot for the balance of replicas. Without

@@ -54,7 +54,12 @@ func newPlan(cluster *Cluster) *plan {
 	return p
 }
 
-func (p *plan) getReplicaCount() int { return len(p.Shards[0].Nodes) }
+func (p *plan) getReplicaCount() int {
+	if len(p.Shards) == 0 {
+		return p.InitialReplicaCount
+	}
+	return len(p.Shards[0].Nodes)
+}
 
 func (p *plan) selectReceivers(isEligible func(*Node) bool) {
 	zones, hosts := map[string]bool{}, map[string]bool{}
