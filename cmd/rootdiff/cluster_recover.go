@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"text/tabwriter"
 	"time"
 
@@ -36,6 +39,10 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 			if len(lostNodes) == 0 && request.LostSite == "" && !request.EmptiesLostShards {
 				return newUsageError("expected --lost-nodes, --lost-site or --empty-lost-shards")
 			}
+			request.Endpoints = global.endpoints
+			if err := global.sortEndpointsByKnownNodes(command.Context()); err != nil {
+				return err
+			}
 			for _, node := range lostNodes {
 				id, err := resolveNodeID(command.Context(), global, node)
 				if err != nil {
@@ -43,11 +50,7 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 				}
 				request.LostNodeIds = append(request.LostNodeIds, id)
 			}
-			config, err := global.loadClientConfig()
-			if err != nil {
-				return err
-			}
-			request.Endpoints, global.timeout = config.Endpoints, max(global.timeout, wait)
+			global.timeout = max(global.timeout, wait)
 			if !request.IsDryRun {
 				if err := confirmRecovery(command, global, request); err != nil {
 					return err
@@ -76,6 +79,48 @@ func newClusterRecoverCommand(global *globalFlags) *cobra.Command {
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the recovery, if longer than --timeout")
 	addForceFlag(command)
 	return command
+}
+
+// sortEndpointsByKnownNodes keeps the endpoints that answer, and puts those first that know the most lost nodes, and then the
+// highest node ID. A coordinator that is cut off from the nodes that have joined without its knowledge would take their replicas for lost.
+func (g *globalFlags) sortEndpointsByKnownNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	config, err := g.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	pool, err := newAdminPool(config)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	endpoints, err := g.selectEndpoints(ctx, pool, config)
+	if err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(g.nameCluster(ctx), 2*silentEndpointDelay)
+	defer cancel()
+	ranks := make([]struct{ lostCount, lastNodeID int }, len(endpoints))
+	var calls sync.WaitGroup
+	for index, endpoint := range endpoints {
+		calls.Go(func() {
+			if connection, err := pool.Get(endpoint); err == nil {
+				topology, _ := rootdiffv1.NewReplicaClient(connection).GetTopology(ctx, &rootdiffv1.GetTopologyRequest{}) // A failure sorts last.
+				rank := &ranks[index]
+				rank.lostCount = len(topology.GetLostAddresses())
+				for _, node := range slices.Concat(topology.GetNodes(), topology.GetStandbyNodes()) {
+					rank.lastNodeID = max(rank.lastNodeID, int(node.Id))
+				}
+			}
+		})
+	}
+	calls.Wait()
+	g.endpoints = slices.SortedStableFunc(slices.Values(endpoints), func(a, b string) int {
+		first, second := ranks[slices.Index(endpoints, a)], ranks[slices.Index(endpoints, b)]
+		return cmp.Or(second.lostCount-first.lostCount, second.lastNodeID-first.lastNodeID)
+	})
+	return nil
 }
 
 // confirmRecovery shows the plan before it asks.

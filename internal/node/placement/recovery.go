@@ -93,16 +93,25 @@ func (r *recovery) run(ctx context.Context) (*rootdiffv1.RecoverResponse, error)
 	return response, nil
 }
 
-// surveyDeclaredNodes is step 1.
-func (r *recovery) surveyDeclaredNodes(ctx context.Context) (*survey, error) {
-	var s *survey
-	isBusy := func(id uint32) bool { return s.nodes[id].GetIsBusy() }
+// surveyIdleNodes waits for the nodes that are starting or forcing a group.
+func (r *recovery) surveyIdleNodes(ctx context.Context) *survey {
 	r.discoveredState = r.fetchNewestState(ctx)
 	for deadline := time.Now().Add(settleTimeout); ; {
-		s = r.surveyNodes(ctx)
-		if !slices.ContainsFunc(slices.Collect(maps.Keys(s.nodes)), isBusy) || time.Now().After(deadline) || !wait.Sleep(ctx, surveyInterval) {
-			break
+		s := r.surveyNodes(ctx)
+		isBusy := slices.ContainsFunc(slices.Collect(maps.Values(s.nodes)), (*peerpb.NodeInspection).GetIsBusy)
+		if !isBusy || time.Now().After(deadline) || !wait.Sleep(ctx, surveyInterval) {
+			return s
 		}
+	}
+}
+
+// surveyDeclaredNodes is step 1.
+func (r *recovery) surveyDeclaredNodes(ctx context.Context) (*survey, error) {
+	discoveryEnd := r.getDiscoveryEnd()
+	isDiscovering := time.Now().Before(discoveryEnd)
+	s := r.surveyIdleNodes(ctx)
+	if isDiscovering && !s.hasQuorum(multiraft.MetadataGroup, s.getConfiguration(multiraft.MetadataGroup), false) && wait.Sleep(ctx, time.Until(discoveryEnd)) {
+		s = r.surveyIdleNodes(ctx)
 	}
 	if self := r.identity.Load().NodeID; ctx.Err() != nil || s.isGone(self) || s.isSilent(self) {
 		return nil, apierror.New(apierror.Unavailable, "node %d did not finish its survey of the cluster, or is no survivor", self)

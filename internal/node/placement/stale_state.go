@@ -15,10 +15,14 @@ import (
 
 // A node pulls the state from the members that it knows. If all of those are gone, the nodes that joined while it was down must
 // make themselves known, or a recovery through it would take their replicas for lost. So they call the members that may lack a
-// metadata leader, and a node without one adds an unknown caller to its seeds. A recovery also asks the command's endpoints.
+// metadata leader, and a node without one adds an unknown caller to its seeds. A recovery also asks the command's endpoints,
+// and one that finds no metadata quorum through a node that has just started waits for those calls.
 
 // maxProbeCount is about the most calls per gossipInterval in a cluster without a metadata leader. In a larger one, a stale node knows enough members.
 const maxProbeCount = 16
+
+// discoveryTimeout lets the others notice an outage of the metadata group, and then call ten members each.
+const discoveryTimeout = livenessTimeout + 10*gossipInterval
 
 // runMemberProbes calls up to one member per gossipInterval: on the metadata leader a silent one, and during an outage of that group any.
 func (a *Agent) runMemberProbes() {
@@ -63,6 +67,16 @@ func (a *Agent) listSeedAddresses() []string {
 		return append(slices.Clip(a.config.JoinAddresses), *address)
 	}
 	return a.config.JoinAddresses
+}
+
+// getDiscoveryEnd returns when the members that this node does not know have had time to call it, or the zero time if it has
+// reached a metadata leader since its start.
+func (a *Agent) getDiscoveryEnd() time.Time {
+	startedAt := *a.lastSyncedAt.Load()
+	if a.tokenLease.syncedAt.Load() != nil {
+		return time.Time{}
+	}
+	return startedAt.Add(discoveryTimeout)
 }
 
 // fetchNewestState returns the newest state of this node, its seeds and the request's endpoints. It leaves the members to the survey.
