@@ -146,7 +146,7 @@ func TestStatusNamesStalledShard(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, output, "ab, DEGRADED")
 	require.Regexp(t, `2 +b:7400 +- +down +draining`, output)
-	require.Regexp(t, `5 +- +1,2,3 +- +0 +0 B +0 +no leader; node 2 is down`, output)
+	require.Regexp(t, `5 +- +1,2,3 +- +- +- +0 +no leader; node 2 is down`, output)
 	require.Equal(t, []string{"Bearer secret"}, mock.authorization)
 
 	output, err = mock.runCommand("", "status --check -o json")

@@ -62,7 +62,7 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 	}
 	fmt.Fprintf(output, "Cluster:\t%s, %s\n", status.ClusterId, health)
 	fmt.Fprintf(output, "Settings:\t%s, format version %d\n", formatClusterConfig(status.Config), status.FormatVersion)
-	fmt.Fprintf(output, "Data:\t%d keys, %s on disk per copy\n", status.KeyCount, humanize.IBytes(status.DiskBytes))
+	fmt.Fprintf(output, "Data:\t%s\n", formatDataSize(status))
 	if sites := formatSites(status); sites != "" {
 		fmt.Fprintf(output, "Sites:\t%s\n", sites)
 	}
@@ -96,12 +96,38 @@ func printStatus(output io.Writer, status *rootdiffv1.StatusResponse, allShards 
 		fmt.Fprintln(output, "\nSHARD\tLEADER\tNODES\tLEAVING\tKEYS\tDISK\tWRITES/S\tPROBLEMS")
 	}
 	for _, shard := range shards {
-		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%d\t%s\t%.0f\t%s\n", shard.Shard, formatNodeIDs(shard.Leader), formatNodeIDs(shard.NodeIds...),
-			formatNodeIDs(shard.LeavingNodeIds...), shard.KeyCount, humanize.IBytes(shard.DiskBytes), shard.WriteRate, formatList(shard.Problems, "; "))
+		keyCount, diskSize := strconv.FormatUint(shard.KeyCount, 10), humanize.IBytes(shard.DiskBytes)
+		if isSizeUnknown(shard) {
+			keyCount, diskSize = "-", "-"
+		}
+		fmt.Fprintf(output, "%d\t%s\t%s\t%s\t%s\t%s\t%.0f\t%s\n", shard.Shard, formatNodeIDs(shard.Leader), formatNodeIDs(shard.NodeIds...),
+			formatNodeIDs(shard.LeavingNodeIds...), keyCount, diskSize, shard.WriteRate, formatList(shard.Problems, "; "))
 	}
 	if hiddenCount := len(status.Shards) - len(shards); hiddenCount > 0 {
 		fmt.Fprintf(output, "(%d more shards: rootdiff status --all-shards)\n", hiddenCount)
 	}
+}
+
+// isSizeUnknown is true for a leaderless shard of which no node has reported any contents.
+func isSizeUnknown(shard *rootdiffv1.GroupStatus) bool {
+	return shard.Leader == 0 && shard.KeyCount == 0 && shard.DiskBytes == 0
+}
+
+func formatDataSize(status *rootdiffv1.StatusResponse) string {
+	unknownCount := 0
+	for _, shard := range status.Shards {
+		if isSizeUnknown(shard) {
+			unknownCount++
+		}
+	}
+	size := fmt.Sprintf("%d keys, %s on disk per copy", status.KeyCount, humanize.IBytes(status.DiskBytes))
+	switch {
+	case unknownCount == 0:
+		return size
+	case status.KeyCount == 0 && status.DiskBytes == 0:
+		return "unknown"
+	}
+	return fmt.Sprintf("%s, and %d shards of unknown size", size, unknownCount)
 }
 
 // formatNodeIDs leaves out 0, which means no node.

@@ -561,7 +561,7 @@ type GroupStatus struct {
 	WriteRate       float64  `protobuf:"fixed64,6,opt,name=write_rate,json=writeRate,proto3" json:"write_rate,omitempty"`
 	// Why the group has no leader or too few current replicas.
 	Problems []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
-	// The keys of a shard, and the size of its records and history on the leader's disk. 0 without a leader.
+	// The keys of a shard, and the size of its records and history on the leader's disk. Without a leader they are those of the replica with the most keys, and 0 if none is known.
 	KeyCount  uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	DiskBytes uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The nodes that should keep a replica without a vote.

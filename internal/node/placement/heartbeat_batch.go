@@ -45,8 +45,12 @@ func (a *Agent) addToBatch(add func(*peerpb.ForwardHeartbeatsRequest)) *heartbea
 	return queue.batch
 }
 
+func getBatchWindow(state *peerpb.ClusterState) time.Duration {
+	return max(minBatchWindow, getBusyInterval(state)/4)
+}
+
 func (a *Agent) forwardBatch() {
-	wait.Sleep(a.ctx, max(minBatchWindow, getBusyInterval(a.getState())/4))
+	wait.Sleep(a.ctx, getBatchWindow(a.getState()))
 	queue := &a.heartbeatQueue
 	queue.mutex.Lock()
 	batch := queue.batch

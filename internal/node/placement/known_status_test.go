@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/peerpb"
-	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestStatusCountsTheKeysOfALeaderlessShard(t *testing.T) {
@@ -17,11 +15,7 @@ func TestStatusCountsTheKeysOfALeaderlessShard(t *testing.T) {
 	reports := nodeReports{1: {Replicas: []*peerpb.ReplicaReport{{Term: 1, IsLeaderless: true, KeyCount: 1000}}}}
 	status := buildGroupStatus(record, indexReports(reports)[record.Group], reports)
 	require.Contains(t, status.Problems, "no leader")
-	var violation error
-	if status.KeyCount == 0 {
-		violation = errors.New("the status has 0 keys, although the surviving replica has 1000")
-	}
-	knownbug.ExpectFailure(t, "usage-4", violation)
+	require.EqualValues(t, 1000, status.KeyCount)
 }
 
 func TestStatusOfALargeClusterDoesNotTrustTheHeartbeatOfAFormerProcess(t *testing.T) {
@@ -34,12 +28,9 @@ func TestStatusOfALargeClusterDoesNotTrustTheHeartbeatOfAFormerProcess(t *testin
 		l := &leader{agent: agent, groups: agent.leader.Load().groups, heartbeats: map[uint32]heartbeat{stoppedID: {report: report, receivedAt: time.Now()}}}
 		status, err := agent.collectStatus(t.Context(), agent.getState(), l, &rootdiffv1.StatusRequest{})
 		require.NoError(t, err)
-		var violation error
+		require.False(t, status.IsHealthy)
 		for _, node := range status.Nodes {
-			if node.Id == stoppedID && node.IsLive {
-				violation = errors.New("the status uses the report of a process that has ended")
-			}
+			require.Equal(t, node.Id != stoppedID, node.IsLive, "node %d", node.Id)
 		}
-		knownbug.ExpectFailure(t, "operator-5", violation)
 	})
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -115,7 +116,8 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			Group: group.GetID(), Term: status.Term, IsLeader: status.IsLeader, StalledReason: status.StalledReason,
 			WriteRate: float32(rate.rate), SustainedWriteRate: float32(rate.getSustainedRate()), PeakWriteRate: float32(rate.peakRate),
 		}
-		replica.HistoryProblem = status.HistoryProblem
+		contents := load.Contents[group.GetID()]
+		replica.KeyCount, replica.DiskBytes, replica.HistoryProblem = contents.KeyCount, contents.DiskBytes, status.HistoryProblem
 		// A learner never campaigns, so it remembers a leader that has fallen silent.
 		replica.IsLeaderless = status.Leader == 0 || status.Leader != a.identity.Load().NodeID && a.host.Load().GetPeerSilence(status.Leader) > livenessTimeout
 		if status.IsLeader {
@@ -123,8 +125,7 @@ func (a *Agent) buildReport() *peerpb.NodeReport {
 			members := group.GetMembers()
 			replica.Voters, replica.Learners, replica.CaughtUp = members.Voters, members.Learners, members.CaughtUp
 			replica.CaughtUpLearners, replica.OutgoingVoters = members.CaughtUpLearners, members.OutgoingVoters
-			contents := load.Contents[group.GetID()]
-			replica.KeyCount, replica.DiskBytes, replica.Generation = contents.KeyCount, contents.DiskBytes, contents.Generation
+			replica.Generation = contents.Generation
 			replica.SlotVersion, replica.SlotGeneration = a.config.GetSlotVersion(group.GetID())
 		}
 		report.Replicas = append(report.Replicas, replica)
@@ -214,6 +215,8 @@ type groupObservation struct {
 	peakWriteRate                 float64
 	stalledReasons                map[uint32]string // By node ID.
 	historyProblems               map[uint32]string // By node ID.
+	// largest is the replica with the most keys.
+	largest *peerpb.ReplicaReport
 	// servingIDs lists the nodes that reported a replica that serves and knows a leader.
 	servingIDs []uint32
 }
@@ -239,6 +242,9 @@ func indexReports(reports nodeReports) map[multiraft.GroupID]groupObservation {
 			observed := observations[replica.Group]
 			if replica.IsLeader && replica.Term > observed.leader.GetTerm() {
 				observed.leader, observed.leaderID, observed.leaderStateVersion = replica, id, report.StateVersion
+			}
+			if cmp.Or(cmp.Compare(replica.KeyCount, observed.largest.GetKeyCount()), cmp.Compare(replica.DiskBytes, observed.largest.GetDiskBytes())) > 0 {
+				observed.largest = replica
 			}
 			// A new replica has not seen the earlier writes, so the highest rate is the right one.
 			observed.writeRate = max(observed.writeRate, float64(replica.WriteRate))

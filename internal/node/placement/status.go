@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Up to maxPolledNodes, Status asks every node directly; beyond it, only those without a recent heartbeat.
+	// Up to maxPolledNodes, Status asks every node directly; beyond it, only if the heartbeats show no failure.
 	maxPolledNodes = 16
 	// statusForwardTimeout leaves time to answer without the leader if that is silent.
 	statusForwardTimeout = 2 * time.Second
@@ -45,15 +45,43 @@ func (a *Agent) getStatus(ctx context.Context, request *rootdiffv1.StatusRequest
 	return a.collectStatus(ctx, state, l, request)
 }
 
+// collectStatus is healthy only on reports from after the call, because an earlier heartbeat may be that of a process that has ended.
 func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l *leader, request *rootdiffv1.StatusRequest) (*rootdiffv1.StatusResponse, error) {
-	var ids []uint32
+	reports := nodeReports{}
+	if l != nil && countMembers(state) > maxPolledNodes {
+		response, err := a.completeStatus(ctx, state, l, request, l.getReports(time.Now()))
+		if !response.GetIsHealthy() {
+			return response, err
+		}
+		reports = l.renewReports(ctx, state)
+	}
+	return a.completeStatus(ctx, state, l, request, reports)
+}
+
+// renewReports polls every member. For one that is too slow, it takes a heartbeat that was sent during the poll.
+func (l *leader) renewReports(ctx context.Context, state *peerpb.ClusterState) nodeReports {
+	reports, earliest := nodeReports{}, time.Now().Add(getBatchWindow(state))
+	l.agent.pollReports(ctx, reports, listMemberIDs(state), nil)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, h := range l.heartbeats {
+		if reports[id] == nil && h.isLive(time.Now()) && h.receivedAt.After(earliest) {
+			reports[id] = h.report
+		}
+	}
+	return reports
+}
+
+func listMemberIDs(state *peerpb.ClusterState) (ids []uint32) {
 	for _, record := range listMembers(state) {
 		ids = append(ids, record.Node.Id)
 	}
-	reports := nodeReports{}
-	if l != nil && len(ids) > maxPolledNodes {
-		reports = l.getReports(time.Now())
-	}
+	return ids
+}
+
+// completeStatus polls the members that reports lacks.
+func (a *Agent) completeStatus(ctx context.Context, state *peerpb.ClusterState, l *leader, request *rootdiffv1.StatusRequest, reports nodeReports) (*rootdiffv1.StatusResponse, error) {
+	ids := listMemberIDs(state)
 	a.pollReports(ctx, reports, ids, nil)
 	state, err := a.refreshState(ctx, state, reports)
 	if err != nil {
@@ -86,8 +114,9 @@ func (a *Agent) collectStatus(ctx context.Context, state *peerpb.ClusterState, l
 }
 
 func buildGroupStatus(record *peerpb.PlacementRecord, observed groupObservation, reports nodeReports) *rootdiffv1.GroupStatus {
+	contents := cmp.Or(observed.leader, observed.largest)
 	status := &rootdiffv1.GroupStatus{
-		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate, KeyCount: observed.leader.GetKeyCount(), DiskBytes: observed.leader.GetDiskBytes(),
+		Shard: record.Group, Leader: observed.leaderID, WriteRate: observed.writeRate, KeyCount: contents.GetKeyCount(), DiskBytes: contents.GetDiskBytes(),
 		NodeIds: record.Placement.NodeIds, LeavingNodeIds: record.Placement.LeavingNodeIds, StandbyNodeIds: record.StandbyNodeIds,
 	}
 	for _, id := range observed.leader.GetCaughtUp() {

@@ -2995,8 +2995,9 @@ type ReplicaReport struct {
 	CaughtUpLearners []uint32 `protobuf:"varint,40,rep,packed,name=caught_up_learners,json=caughtUpLearners,proto3" json:"caught_up_learners,omitempty"`
 	// The second set of voters of a joint configuration. Each is also in voters or learners.
 	OutgoingVoters []uint32 `protobuf:"varint,41,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
-	KeyCount       uint64   `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
-	DiskBytes      uint64   `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// These two are from every replica.
+	KeyCount  uint64 `protobuf:"varint,10,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	DiskBytes uint64 `protobuf:"varint,11,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// The generation of the latest published root.
 	Generation uint64 `protobuf:"varint,12,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Why a replica that may be serving lacks a readable copy of all retained history.
