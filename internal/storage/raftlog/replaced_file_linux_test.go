@@ -47,9 +47,10 @@ func requireEntriesAfterCrash(t *testing.T, config Config, expectedCount int) *L
 func TestWriteAfterTruncationSurvivesCrash(t *testing.T) {
 	for _, size := range []int64{0, 2000} {
 		log, config, path := openSystemLog(t)
+		writeEntries(t, log, 1, 2) // A direct write repeats the last block, which must not be the first.
 		require.NoError(t, os.Truncate(path, size))
 		writeEntries(t, log, 1, 1)
-		requireEntriesAfterCrash(t, config, 4)
+		requireEntriesAfterCrash(t, config, 6)
 	}
 }
 
@@ -57,6 +58,7 @@ func TestWriteAfterTruncationSurvivesCrash(t *testing.T) {
 func TestCallbacksFollowTheRepairOfATruncatedFile(t *testing.T) {
 	for _, truncatingCall := range []int{1, 2} {
 		log, config, path := openSystemLog(t)
+		writeEntries(t, log, 1, 2)
 		callCount := 0
 		log.config.GetFileSize = func(checkedPath string) (int64, error) {
 			if callCount++; callCount == truncatingCall {
@@ -65,17 +67,17 @@ func TestCallbacksFollowTheRepairOfATruncatedFile(t *testing.T) {
 			return GetSystemFileSize(checkedPath)
 		}
 		var acknowledged []uint64
-		for _, index := range []uint64{4, 5} {
+		for _, index := range []uint64{6, 7} {
 			var batch Batch
 			batch.AppendEntries(1, []*raftpb.Entry{newEntry(index, 1, "data")})
 			log.Append(&batch, func(err error) {
 				require.NoError(t, err)
-				requireEntriesAfterCrash(t, config, 5)
+				requireEntriesAfterCrash(t, config, 7)
 				acknowledged = append(acknowledged, index)
 			})
 		}
 		require.NoError(t, log.Sync())
-		require.Equal(t, []uint64{4, 5}, acknowledged)
+		require.Equal(t, []uint64{6, 7}, acknowledged)
 	}
 }
 
