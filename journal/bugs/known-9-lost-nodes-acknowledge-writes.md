@@ -17,3 +17,6 @@
 
 The lost side notices the cut after up to 4 s, and a running client's writes go there until its next refresh. A survivor that takes over 0.3 s to answer misses a new client's first writes. Clients that only read,
 and those of the HTTP and gRPC API, stay with the node that they use.
+
+No node can fix that. Nodes 1 and 2 hear nothing from node 3. In one history it is dead, and in the other it is cut off and has been recovered. They receive the same messages in both, and must acknowledge writes in the first, because a cluster survives the loss of one node.
+A client that talks only to them receives the same answers in both too. A shorter refresh narrows the interval of a client that reaches both sides, but only asking the silent node before each write would close it, and then a dead node would stop all writes.

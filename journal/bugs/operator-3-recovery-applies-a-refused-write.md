@@ -14,6 +14,16 @@
 | Omit the former leader's whole tail | Built first. It lost acknowledged unconditional writes; see [vrecovery-2](vrecovery-2-recovery-omits-acknowledged-writes.md) |
 | Store the commit index before each acknowledgement | A second sync per write, and it helps no follower |
 
-## What remains
+## No fix: a leader that crashes before it steps down
 
-If the leader crashes before it steps down, or is lost while a minority follower has its tail, the survivor's disk is the same whether the last entries were acknowledged or refused. They are applied, because the refusal needs a further fault before the loss.
+`TestRecoverAppliesNoRefusedWriteOfACrashedLeader` expects this failure. Leader A stores the conditional write W, sends it, and crashes. Then B and C are lost, before A hears from them again.
+
+| History | B and C | The client is told | The recovery should |
+|---|---|---|---|
+| 1 | Receive W, and commit it | Success, by A or by its successor | Keep W |
+| 2 | Never receive W, and accept a rival | `condition_failed` | Omit W |
+
+A's disk is the same in both, and everything that differs was on B and C. So every rule errs in one of them. A follower that alone has the tail of a lost leader is in the same position.
+
+Storing A's commit index before each acknowledgement, even without a sync, does not separate them: in history 1 the successor may be the one that acknowledges. It would only let the recovery choose the other error, as after a step-down, at the cost of a write per commit.
+After a step-down, A has been without a quorum for an election timeout, so history 2 is likely. At a crash, its last entries have normally been sent, so history 1 is likely, and it is the only one if all three fail at once. The recovery therefore keeps W.

@@ -1,7 +1,8 @@
-# usage-4: `status` reports 0 keys without a quorum (open)
+# usage-4: `status` reported 0 keys without a quorum
 
 - **Found by:** an independent tester of everyday use (a model).
 - **Symptom:** A node with every record answered "0 keys, 0 B on disk per copy".
-- **Cause:** `buildGroupStatus` reads both figures from the leader's report, which is absent.
-- **Fix:** Not attempted yet.
-- **Test:** `TestStatusCountsTheKeysOfALeaderlessShard` in `internal/node/placement` expects the failure.
+- **Cause:** Only a leader reported the two figures.
+- **Fix:** Every replica reports them, and a leaderless shard counts with the replica that has the most keys. The command shows a leaderless shard without any figure as unknown.
+- **Cost:** About 8 bytes per follower in each heartbeat.
+- **Tests:** `TestStatusCountsTheKeysOfALeaderlessShard`, `TestStatusCountsTheKeysOfASurvivingFollower`, `TestStatusShowsNoUnknownSizeAsZero`.
