@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"math"
 	"net"
+	"net/netip"
 	"slices"
 
 	"google.golang.org/grpc/peer"
@@ -18,13 +20,19 @@ import (
 // getMinCompressedBytes returns the size from which the pushes of the stream with context ctx are compressed. That takes 2 µs per
 // write and more than halves the traffic, so it gains nothing within a host; see journal/push-overload.md.
 func getMinCompressedBytes(ctx context.Context) int {
+	minBytes := math.MaxInt
 	if sender, found := peer.FromContext(ctx); found {
-		local, _ := sender.LocalAddr.(*net.TCPAddr)
-		if remote, _ := sender.Addr.(*net.TCPAddr); local != nil && remote != nil && !remote.IP.IsLoopback() && !remote.IP.Equal(local.IP) {
-			return 4 << 10
+		if local, remote := parseIP(sender.LocalAddr), parseIP(sender.Addr); local.IsValid() && remote.IsValid() && !remote.IsLoopback() && remote != local {
+			minBytes = 4 << 10
 		}
 	}
-	return failpoint.SelectLimit(math.MaxInt, 64)
+	return failpoint.SelectLimit(minBytes, 64)
+}
+
+// parseIP returns the zero value unless address has an IP address. That of a framed connection is no *net.TCPAddr.
+func parseIP(address net.Addr) netip.Addr {
+	parsed, _ := netip.ParseAddrPort(fmt.Sprint(address))
+	return parsed.Addr()
 }
 
 // diffEncoding packs the changes of one diff once for each detail that a subscription needs.
@@ -95,28 +103,38 @@ type selectedChanges struct {
 	ranges []keyRange
 }
 
+// measureBytes returns the sizes before compression, which are 0 for a nil receiver.
+func (s *selectedChanges) measureBytes() (changeBytes, fingerprintBytes int) {
+	if s == nil {
+		return 0, 0
+	}
+	offsets := s.packed.offsets
+	for _, matched := range s.ranges {
+		changeBytes += offsets[matched.end].data - offsets[matched.start].data
+		fingerprintBytes += offsets[matched.end].fingerprints - offsets[matched.start].fingerprints
+	}
+	return changeBytes, fingerprintBytes
+}
+
 // isInPackedOrder can be false for a joiner, whose range of a later prefix may have been picked for an earlier joiner.
 func (s *selectedChanges) isInPackedOrder() bool {
 	return slices.IsSortedFunc(s.ranges, func(a, b keyRange) int { return cmp.Compare(a.start, b.start) })
 }
 
-// appendPush appends push with the changes, and returns their size before compression. A nil receiver makes it a wire.PushProgress.
-func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push, minCompressedBytes int) (_ []byte, changeBytes int) {
+// appendPush appends push with the changes. A nil receiver makes it a wire.PushProgress.
+func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push, minCompressedBytes int) []byte {
 	if s == nil {
 		push.Kind = wire.PushProgress
-		return wire.AppendPushHeader(buffer, push, 0), 0
+		return wire.AppendPushHeader(buffer, push, 0)
 	}
-	offsets, fingerprintBytes := s.packed.offsets, 0
-	for _, matched := range s.ranges {
-		changeBytes += offsets[matched.end].data - offsets[matched.start].data
-		fingerprintBytes += offsets[matched.end].fingerprints - offsets[matched.start].fingerprints
-	}
+	offsets := s.packed.offsets
+	changeBytes, fingerprintBytes := s.measureBytes()
 	push.Kind, push.ChangeCount = wire.PushDiff, uint32(fingerprintBytes/wire.FingerprintBytes)
 	// Only the whole diff is compressed, since that serves all its subscriptions.
 	if changeBytes == len(s.packed.data) && changeBytes >= minCompressedBytes && s.isInPackedOrder() {
 		if compressed := s.packed.compressData(); len(compressed) > 0 {
 			push.IsCompressed = true
-			return append(append(wire.AppendPushHeader(buffer, push, len(compressed)), compressed...), s.packed.fingerprints...), changeBytes
+			return append(append(wire.AppendPushHeader(buffer, push, len(compressed)), compressed...), s.packed.fingerprints...)
 		}
 	}
 	buffer = wire.AppendPushHeader(buffer, push, changeBytes)
@@ -126,5 +144,5 @@ func (s *selectedChanges) appendPush(buffer []byte, push *wire.Push, minCompress
 	for _, matched := range s.ranges {
 		buffer = append(buffer, s.packed.fingerprints[offsets[matched.start].fingerprints:offsets[matched.end].fingerprints]...)
 	}
-	return buffer, changeBytes
+	return buffer
 }

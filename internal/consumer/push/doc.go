@@ -12,6 +12,9 @@
 // A delay must not cause work. A late feed keeps its members, whose next push is larger, unless another replica is likely
 // to be ahead. The joins of a tick have a budget, and those that wait share a later read.
 //
+// Queues and diffs count toward the client budget. A push that lacks memory is refused, and so are the large pushes of a crowd beyond
+// a limit per tick: pages are shared, and yield to writes.
+//
 // Pushes are an optimization of doorbells and pages, which remain the contract. An old root, a long diff, a read error or a
 // stream that is read slowly removes the member or ends its stream, and the consumer then uses another replica or reads
 // pages. So nothing here queues without a bound, or decides that a root has expired.

@@ -69,6 +69,7 @@ func (l *fanOutLoop) run() {
 			return
 		}
 		startedAt, earlierCount := time.Now(), l.counters.pushCount.Load()
+		l.crowdBytes.Store(0)
 		l.readFeeds(l.selectFeeds())
 		hasSubscriptions := l.finishTick()
 		hasDeferredMessages := l.sendMessages()

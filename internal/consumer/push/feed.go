@@ -36,6 +36,9 @@ type feed struct {
 	publication *doorbell.Publication
 	confirmedAt time.Time
 	slots       SlotChecker
+	// refusedGeneration is the target of the last push that a crowd was refused, at refusedAt.
+	refusedGeneration uint64
+	refusedAt         time.Time
 	// joinedAt is when the joiners began to wait for their turn, so no later than the request of any.
 	joinedAt time.Time
 	// isReading is true from the tick that selects the feed, at selectedAt, until its read has ended. hasJoinTurn says whether that read admits joiners.
@@ -94,6 +97,12 @@ func (f *feed) endSubscriptions(kind wire.PushKind) {
 	for s, ended := range f.joiners {
 		f.endSubscription(s, ended.StartNumber, kind)
 	}
+}
+
+// repeatsRefusedPush reports whether a join from fromGeneration includes a push that a crowd was refused. After maxFromAge the age of
+// the root decides, since a recovery can reuse generations.
+func (f *feed) repeatsRefusedPush(fromGeneration uint64, now time.Time) bool {
+	return fromGeneration < f.refusedGeneration && now.Sub(f.refusedAt) < maxFromAge
 }
 
 // getMaxDelay returns the delay of replica from which the subscriptions are better served by another.

@@ -19,6 +19,10 @@ const maxVersionCount = 1 << 18
 // move to a follower, so that the crowd of a hot shard does not fill the network of the node that commits it.
 const maxLeaderCopyFactor, minLeaderCopyCount = 32, 4096
 
+// A read is for a crowd if its subscriptions need more than maxLeaderCopyFactor copies of each change. Such reads queue crowdBytesPerCore
+// in a tick. The other subscriptions with large queues read pages, which a node shares among them and sends at the rate that its writes allow.
+const crowdBytesPerCore = 1 << 20
+
 // feedReader reads feeds, one at a time, and reuses its memory.
 type feedReader struct {
 	service   *Service
@@ -29,6 +33,9 @@ type feedReader struct {
 	retention time.Duration
 	// copiedCount is the number of changes that the last read has queued, over all subscriptions.
 	copiedCount int
+	isForCrowd  bool
+	// reservedBytes is what the reads of the feed hold of Service.readAccount.
+	reservedBytes int
 
 	diff     history.LiveDiff
 	encoding diffEncoding
@@ -51,6 +58,7 @@ var feedReaderPool = sync.Pool{New: func() any { return new(feedReader) }}
 // readFeed brings the members of f to the replica's latest root, and then makes members of its joiners.
 func (r *feedReader) readFeed(f *feed) {
 	var isServing bool
+	defer r.releaseMemory()
 	r.feed = f
 	r.replica, r.target, isServing = r.service.readReplica(f.shard)
 	f.mutex.Lock()
@@ -66,6 +74,11 @@ func (r *feedReader) readFeed(f *feed) {
 	if r.adoptTarget(); f.hasJoinTurn {
 		r.admitJoiners()
 	}
+}
+
+func (r *feedReader) releaseMemory() {
+	r.service.memory.charge(r.service.readAccount, -r.reservedBytes)
+	r.reservedBytes = 0
 }
 
 func (r *feedReader) adoptTarget() {
@@ -119,6 +132,9 @@ func (r *feedReader) sendChanges(next *recipient, previous member) {
 		r.feed.endSubscription(s, previous.startNumber, wire.PushRefused)
 	case len(next.ranges) == 0:
 		r.feed.sendPush(s, previous, nil)
+	case r.isForCrowd && !r.admitCrowdPush(next):
+		r.feed.refusedGeneration, r.feed.refusedAt = r.target.Root.Generation, time.Now()
+		r.feed.endSubscription(s, previous.startNumber, wire.PushRefused)
 	case r.replica.HasFollowers && r.copiedCount > max(maxLeaderCopyFactor*len(r.diff.Changes), minLeaderCopyCount):
 		r.feed.endSubscription(s, previous.startNumber, wire.PushUnavailable)
 	default:
@@ -127,6 +143,13 @@ func (r *feedReader) sendChanges(next *recipient, previous member) {
 		}
 		r.feed.sendPush(s, previous, &selectedChanges{r.encoding.getEncoding(s.detail), next.ranges})
 	}
+}
+
+// admitCrowdPush counts the push of next toward the tick's limit, also if it moves to a follower. It reports whether the push is within that
+// limit, or leaves the subscriber's queue small.
+func (r *feedReader) admitCrowdPush(next *recipient) bool {
+	changeBytes, _ := (&selectedChanges{r.encoding.getEncoding(next.subscription.detail), next.ranges}).measureBytes()
+	return r.service.crowdBytes.Add(int64(changeBytes)) <= int64(r.service.config.CoreCount)*crowdBytesPerCore || next.subscription.subscriber.hasSmallQueue(changeBytes)
 }
 
 // selectMemberChanges sets r.recipients to the members whose keys were written, and to the unfiltered ones even if there are no changes.
@@ -158,9 +181,13 @@ func (r *feedReader) selectMemberChanges(changes []history.LiveChange) {
 
 // selectDetails sets the detail that r.recipients need of each change.
 func (r *feedReader) selectDetails(changes []history.LiveChange) {
-	selection := newDetailSelection(changes)
+	selection, copyCount := newDetailSelection(changes, r.service), 0
 	for index := range r.recipients {
 		next := &r.recipients[index]
 		next.isTooLong = next.isTooLong || len(next.ranges) > 0 && !selection.addRanges(next.ranges, next.subscription.detail)
+		for _, matched := range next.ranges {
+			copyCount += matched.end - matched.start
+		}
 	}
+	r.reservedBytes, r.isForCrowd = r.reservedBytes+selection.reservedBytes, copyCount > maxLeaderCopyFactor*len(changes)
 }

@@ -15,6 +15,9 @@ const (
 	// maxFromAge keeps old diffs, which need admission, off this path. A consumer that moves here from another replica has
 	// a root that is up to a progress interval old.
 	maxFromAge = wire.MaxProgressInterval * 3 / 2
+	// A filter on many shards may be maxFromIntervalCount of its progress intervals behind. Its pages would be nearly empty, and each costs
+	// as much as dozens of joins, so refusing the joins that an overload has delayed would prolong that.
+	maxFromIntervalCount = 10
 	// maxSoughtPrefixCount is the number of prefixes up to which a read for joiners seeks them instead of listing every key.
 	maxSoughtPrefixCount = 16
 )
@@ -34,10 +37,13 @@ func (r *feedReader) admitJoiners() {
 	f, join := r.feed, &r.join
 	join.joiners, join.originIndexes, join.origins = join.joiners[:0], join.originIndexes[:0], join.origins[:0]
 	defer func() { clear(join.joiners) }()
-	indexByRoot := map[wire.Root]int{}
+	indexByRoot, maxAge := map[wire.Root]int{}, maxFromAge
 	for s, waiting := range f.joiners {
 		if s.indexVersion > r.index.version || !waiting.isReachedBy(r.target) {
 			continue
+		}
+		if len(s.prefixes) > 0 {
+			maxAge = max(maxAge, maxFromIntervalCount*s.progressInterval)
 		}
 		index, found := indexByRoot[waiting.From]
 		if !found {
@@ -50,7 +56,7 @@ func (r *feedReader) admitJoiners() {
 		return
 	}
 	readErr := r.readDiff(history.LiveDiffRequest{Origins: join.origins, Pick: r.pickJoinerChanges, Select: r.selectDetails, Prefixes: listSoughtPrefixes(join.joiners),
-		MinSupersededMs: r.replica.ClockMs - min(r.replica.ClockMs, uint64(maxFromAge.Milliseconds()))})
+		MinSupersededMs: r.replica.ClockMs - min(r.replica.ClockMs, uint64(maxAge.Milliseconds()))})
 	if !f.isConfirmed(&r.replica, r.retention) {
 		return
 	}

@@ -27,8 +27,8 @@ func TestJoinerThatSharesPicksGetsItsChangesInKeyOrder(t *testing.T) {
 			picked = append(picked, written[pick.KeyIndex])
 		}
 		r.encoding.reset(picked)
-		selected := selectedChanges{r.encoding.getEncoding(history.DetailKey), r.recipients[1].ranges}
-		message, _ := selected.appendPush(nil, &wire.Push{To: makeRoot(1)}, 1)
+		selected := selectedChanges{packed: r.encoding.getEncoding(history.DetailKey), ranges: r.recipients[1].ranges}
+		message := selected.appendPush(nil, &wire.Push{To: makeRoot(1)}, 1)
 
 		var push wire.Push
 		decoder := wire.NewDecoder(message)

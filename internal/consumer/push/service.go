@@ -41,6 +41,8 @@ type Config struct {
 	// Admission sets the tick. It may be nil.
 	Admission *admission.Controller
 	Budget    *admission.Budget
+	// CoreCount scales the pushes to a crowd.
+	CoreCount int
 }
 
 // Stats is a snapshot of a Service's gauges and counters.
@@ -59,6 +61,12 @@ type Service struct {
 	wake       chan struct{}
 	status     atomic.Pointer[nodeStatus]
 	counters   struct{ readCount, pushCount, messageCount, sentBytes, joinCount, endedCount atomic.Uint64 }
+
+	memory pushMemory
+	// readAccount is charged the large diffs of all feedReaders.
+	readAccount *admission.Account
+	// crowdBytes is the size of the pushes to crowds since the start of the tick.
+	crowdBytes atomic.Int64
 
 	// feeds is indexed by shard. An element is set once.
 	feeds [wire.MaxShardCount]atomic.Pointer[feed]
@@ -88,6 +96,8 @@ type nodeStatus struct {
 func NewService(config Config) *Service {
 	s := &Service{config: config, wake: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.memory.guaranteedBytes = config.Budget.GetLimitBytes() / guaranteedShareDivisor
+	s.readAccount = config.Budget.OpenAccount(s.ctx, nil)
 	s.goroutines.Go((&fanOutLoop{Service: s, index: new(prefixIndex)}).run)
 	return s
 }

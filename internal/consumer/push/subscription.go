@@ -61,7 +61,7 @@ func (s *Service) ServeStream(stream grpc.ServerStream, shardCount uint32) error
 	added := &subscriber{service: s, disconnect: disconnect, openedAt: time.Now(), minCompressedBytes: getMinCompressedBytes(ctx),
 		subscriptions: map[uint64]*subscription{}}
 	added.sender = rpc.NewSender(stream, func() { added.sendMessage(0) })
-	added.account = s.config.Budget.OpenAccount(ctx, func() int { return int(added.queueBytes.Load()) })
+	added.account = s.config.Budget.OpenAccount(ctx, nil)
 	defer added.account.Close()
 	s.addSubscriber(added)
 	defer s.removeSubscriber(added)
@@ -97,6 +97,7 @@ func (s *Service) removeSubscriber(removed *subscriber) {
 	}
 	removed.subscriptions = nil
 	removed.requestMutex.Unlock()
+	removed.discardQueue()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	lastIndex := len(s.subscribers) - 1
@@ -169,6 +170,7 @@ func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSu
 		added.prefixes[index] = bytes.Clone(prefix) // It aliases the message.
 	}
 	owner.subscriptions[added.id] = added
+	owner.subscriptionCount.Add(1)
 	owner.progressDueAt.Store(1)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -195,7 +197,9 @@ func (s *Service) applyShardRequest(owner *subscriber, request *wire.PushShardRe
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.removeSubscription(target)
-	if isStart {
+	if isStart && f.repeatsRefusedPush(request.From.Generation, now) {
+		owner.queueEnd(request.PushAddress, wire.PushRefused)
+	} else if isStart {
 		if len(f.joiners) == 0 {
 			f.joinedAt = now
 		}
@@ -215,8 +219,9 @@ func (s *Service) closeSubscription(closed *subscription) {
 	closed.feeds = nil
 	delete(closed.subscriber.subscriptions, closed.id)
 	closed.subscriber.subscriptionBytes -= closed.sizeBytes
-	if len(closed.subscriber.subscriptions) == 0 {
+	if closed.subscriber.subscriptionCount.Add(-1) == 0 {
 		closed.subscriber.progressDueAt.Store(0)
+		closed.subscriber.releaseUnusedQueue()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"runtime"
+
 	"google.golang.org/grpc"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
@@ -27,7 +29,8 @@ func (s pushService) PushChanges(stream grpc.BidiStreamingServer[rootdiffv1.Push
 }
 
 func (n *node) startPushes(slots *doorbell.Slots) {
-	n.pushes = push.NewService(push.Config{Slots: slots, GetReplica: n.getPushReplica, GetRetention: n.agent.GetRetention, Admission: &n.admission, Budget: n.budget})
+	n.pushes = push.NewService(push.Config{Slots: slots, GetReplica: n.getPushReplica, GetRetention: n.agent.GetRetention, Admission: &n.admission, Budget: n.budget,
+		CoreCount: runtime.GOMAXPROCS(0)})
 	n.addCleanup(n.pushes.Close)
 }
 
