@@ -174,7 +174,8 @@ func (n *node) closeIfIdle(stream *exchange) {
 // It asks for no placements, because hundreds of probes can succeed at once.
 func (n *node) runProbe() {
 	cluster, startedAt := n.cluster, getMonotonicTime()
-	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, math.MaxUint64, probeTimeout, grpc.WaitForReady(true))
+	timeout := cluster.pushes.processDelay.extendTimeout(probeTimeout)
+	topology, err := cluster.client.requestTopology(cluster.lifetime, n.address, math.MaxUint64, timeout, grpc.WaitForReady(true))
 	switch {
 	case err != nil && isCredentialError(err.Code):
 		err = nil

@@ -21,6 +21,8 @@ import (
 const (
 	// maxHeartbeatDelay is how long a stream's next message may be overdue.
 	maxHeartbeatDelay = 4 * monitorInterval
+	// maxPushDelay is how far a node or a link that still delivers bytes may keep a stream behind.
+	maxPushDelay = 5 * time.Second
 	// A subscription ends after about maxSubscriptionIdleTime without a push, so that an idle cluster sends no heartbeats. One on a
 	// fallback replica ends after that time in any case. A stream ends maxStreamIdleTime after its last subscription.
 	maxSubscriptionIdleTime = idlePrimaryStreamTicks * monitorInterval
@@ -35,7 +37,8 @@ var errLatePushes = apierror.New(apierror.SlowSubscriber, "pushes arrived too lo
 // pushHub shares one PushChanges stream per node among the followers of a Client.
 //
 // A stream's heartbeats take the place of its shards' doorbells. A stream that is late or has failed ends its
-// subscriptions, whose followers then use doorbells again, so nothing here retries.
+// subscriptions, whose followers then use doorbells again, so nothing here retries. A delay of this process ends no stream unless
+// the retention period requires it: the joins would add to the delay, and time out in turn.
 type pushHub struct {
 	cluster *cluster
 
@@ -50,7 +53,8 @@ type pushHub struct {
 	// checkAt is the first tick at which a stream can be late, or 0 without streams. The others touch no stream.
 	checkAt atomic.Int64
 	// retention is that of the last heartbeat, or 0. The topology is not refreshed when it changes.
-	retention atomic.Int64
+	retention    atomic.Int64
+	processDelay processDelay
 }
 
 type pushStream struct {
@@ -73,6 +77,9 @@ type pushStream struct {
 	// pushed shards were current at confirmedAt. The first subscription of an unused stream sets all three times.
 	builtAt, receivedAt, confirmedAt time.Time
 	heartbeatInterval, retention     time.Duration
+	// hasUnknownDelay is true from a late first message, which clock takes to be fresh, until the backlog has been read. No message
+	// advances confirmedAt meanwhile.
+	hasUnknownDelay bool
 	// probe is a request for an empty diff of one of the node's shards, without an ID.
 	probe *rootdiffv1.PageRead
 }
@@ -288,16 +295,22 @@ func (h *pushHub) runStream(ctx context.Context, stream *pushStream, connection 
 		h.mutex.Unlock()
 		err = rpc.ReceiveEach(call, func(message []byte) error { return h.deliverMessage(stream, message) })
 	}
-	code, kind := apierror.Convert(err).Code, wire.PushRefused
+	isNodeFault := apierror.Convert(err).Code == apierror.Unavailable
 	h.mutex.Lock()
-	ended := h.removeStream(stream, code == apierror.Unavailable)
+	ended := h.removeStream(stream, isNodeFault)
 	h.mutex.Unlock()
-	if code == apierror.Unavailable || code == apierror.SlowSubscriber {
-		kind = wire.PushUnavailable
-	}
 	for _, s := range ended {
-		s.receiver.endSubscription(s, kind, code == apierror.Unavailable)
+		s.receiver.endSubscription(s, getStreamEndKind(err), isNodeFault)
 	}
+}
+
+// getStreamEndKind lets the shards join again only if that would not repeat err. A stream that its node has ended as slow had
+// megabytes unsent, which a join would send again.
+func getStreamEndKind(err error) wire.PushKind {
+	if apierror.Convert(err).Code == apierror.Unavailable || err == error(errLatePushes) { //nolint:errorlint // errors.Is compares only the codes.
+		return wire.PushUnavailable
+	}
+	return wire.PushRefused
 }
 
 func (h *pushHub) getRetention() time.Duration {
@@ -305,10 +318,24 @@ func (h *pushHub) getRetention() time.Duration {
 	return min(cmp.Or(time.Duration(h.retention.Load()), retention), retention)
 }
 
-// isTooOld reports whether a root that was current at confirmedAt may have less than the retention period left, or no hold, as after a
-// pause of the process. A stream that is merely late lists its shards as stale, and is kept: ending it would add to an overload.
+// isTooOld reports whether a root that was current at confirmedAt may have less than the retention period left, as after a pause of the
+// process. A stream that is merely late lists its shards as stale, and is kept: ending it would add to an overload.
 func (h *pushHub) isTooOld(confirmedAt, now time.Time) bool {
 	return getConfirmationAge(confirmedAt, now) > wire.GetMaxPushAge(h.getRetention())
+}
+
+// wasSuspendedSince reports whether the monotonic clock has stopped, which relayClock would take for a message without delay.
+func wasSuspendedSince(builtAt, now time.Time) bool {
+	return getConfirmationAge(builtAt, now)-now.Sub(builtAt) > maxPushDelay
+}
+
+// isBacklogged reports whether further messages may have waited behind the one that arrives now, and was built builtAfter the previous one.
+func (h *pushHub) isBacklogged(stream *pushStream, builtAfter time.Duration, now time.Time) bool {
+	return now.Sub(stream.receivedAt) < builtAfter/2 || h.hasUnreadBytes(stream)
+}
+
+func (h *pushHub) hasUnreadBytes(stream *pushStream) bool {
+	return rpc.HasUnreadBytes(h.cluster.client.pool.GetSocket(stream.address))
 }
 
 func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
@@ -319,13 +346,22 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	decoder := &stream.decoder
 	*decoder = wire.NewDecoder(message.Pushes)
 	defer func() { *decoder = wire.Decoder{} }()
-	heartbeat, now := decoder.ReadPushHeartbeat(), time.Now()
+	heartbeat, now, previousClock := decoder.ReadPushHeartbeat(), time.Now(), stream.clock.reading
 	stream.clock.recordFrame(heartbeat.Clock, now)
 	confirmedAt := stream.clock.builtAt.Add(-heartbeat.ConfirmationAge)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(stream.subscriptions) > 0 && (h.isTooOld(stream.builtAt, now) || h.isTooOld(stream.clock.builtAt.Add(-heartbeat.PushAge), now)) {
+	if len(stream.subscriptions) > 0 &&
+		(h.isTooOld(stream.builtAt, now) || wasSuspendedSince(stream.builtAt, now) || h.isTooOld(stream.clock.builtAt.Add(-heartbeat.PushAge), now)) {
 		return errLatePushes
+	}
+	if previousClock == 0 {
+		stream.hasUnknownDelay = now.Sub(stream.builtAt) > maxPushDelay
+	} else if stream.hasUnknownDelay {
+		stream.hasUnknownDelay = h.isBacklogged(stream, heartbeat.Clock-previousClock, now)
+	}
+	if stream.hasUnknownDelay {
+		confirmedAt = stream.confirmedAt
 	}
 	behindSince := stream.clock.builtAt
 	if isConfirmationExpired(stream.confirmedAt, now) { // The shards stay stale until the handler has the changes of the gap.
@@ -406,7 +442,13 @@ func (h *pushHub) isReceiving(stream *pushStream) bool {
 
 // isDelayedByLink reports whether stream is receiving, and this process has kept up with it since its last message was built.
 func (h *pushHub) isDelayedByLink(stream *pushStream) bool {
-	return h.resumedAt.Before(stream.builtAt) && h.isReceiving(stream) && !rpc.HasUnreadBytes(h.cluster.client.pool.GetSocket(stream.address))
+	return h.resumedAt.Before(stream.builtAt) && h.isReceiving(stream) && !h.hasUnreadBytes(stream)
+}
+
+// isLate reports whether stream is too old, or has been behind for maxPushDelay in which this process has kept up with it.
+func (h *pushHub) isLate(stream *pushStream, now time.Time) bool {
+	return h.isTooOld(stream.builtAt, now) || wasSuspendedSince(stream.builtAt, now) ||
+		min(now.Sub(stream.builtAt), now.Sub(h.resumedAt)) > maxPushDelay && !h.hasUnreadBytes(stream)
 }
 
 // areAllStreamsOverdue is false unless several have subscriptions.
@@ -426,6 +468,7 @@ func (h *pushHub) areAllStreamsOverdue(now time.Time) bool {
 
 // handleTick ends the streams and subscriptions that are late or unused, and reports whether there are streams.
 func (h *pushHub) handleTick(tickDelay time.Duration) bool {
+	h.processDelay.recordTick(tickDelay)
 	if checkAt := time.Duration(h.checkAt.Load()); checkAt == 0 || getMonotonicTime() < checkAt {
 		return checkAt != 0
 	}
@@ -445,7 +488,7 @@ func (h *pushHub) handleTick(tickDelay time.Duration) bool {
 			}
 			continue
 		}
-		if isSilent := h.isSilent(stream, now); isSilent || h.isTooOld(stream.builtAt, now) {
+		if isSilent := h.isSilent(stream, now); isSilent || h.isLate(stream, now) {
 			kind := wire.PushUnavailable
 			if isSilent {
 				h.probedAt[nodeID] = getMonotonicTime()

@@ -39,10 +39,10 @@ func GetMaxCursorDelay(retention time.Duration) time.Duration {
 	return (GetRetentionMargin(retention) - GetRetentionMargin(0)) / 2
 }
 
-// GetMaxPushAge returns for how long after it was current a pushed root may be delivered. That is within the retention margin, and
-// within the lifetime of a slot.
+// GetMaxPushAge returns for how long after it was current a pushed root may be delivered. That is within the retention margin. A hold
+// needs no limit, since it covers each root that a replica has sent under an open slot.
 func GetMaxPushAge(retention time.Duration) time.Duration {
-	return min(max(retention/200, 1500*time.Millisecond), 5*time.Second)
+	return min(max(retention/200, 1500*time.Millisecond), 45*time.Second)
 }
 
 // AppendPushHeartbeat appends a packed heartbeat.
