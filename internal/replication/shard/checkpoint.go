@@ -5,9 +5,7 @@ import "github.com/fourwinds-freight/rootdiff/internal/replication/multiraft"
 var _ multiraft.MaintainedMachine = (*Replica)(nil)
 
 // NeedsMaintenance implements multiraft.MaintainedMachine.
-func (r *Replica) NeedsMaintenance() bool {
-	return r.store.HasPendingCheckpoint() || r.store.HasExcessReplayWork() || r.store.NeedsErasureCheckpoint()
-}
+func (r *Replica) NeedsMaintenance() bool { return r.store.NeedsMaintenance() }
 
 // RunMaintenanceStep implements multiraft.MaintainedMachine. With unpublished writes, the next publish takes the step.
 func (r *Replica) RunMaintenanceStep() error {

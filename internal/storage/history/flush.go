@@ -99,7 +99,7 @@ func (s *Store) replaceMemtable(sealed *memtable, state []byte) {
 func (s *Store) startMemtable(previous boundary) {
 	s.active = memtable{boundary: previous}
 	s.active.Number, s.active.IsCheckpoint, s.active.RootLocator = previous.Number+1, false, 0
-	s.flushJitter = 0.5 + s.drawJitter(s.active.Number)/2
+	s.active.flushJitter = 0.5 + s.drawJitter(s.active.Number)/2
 	s.checkpointJitter = 0.5 + s.drawJitter(^(s.active.Number-uint32(s.interval.segmentCount)))/2
 }
 

@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"math"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -59,36 +57,5 @@ func TestFrozenStoreErasesAValueOrReportsTheDelay(t *testing.T) {
 		frozen.Close()
 		require.NoError(t, h.store.compact())
 		require.Empty(t, h.findFilesWith(value[100:116]))
-	})
-}
-
-// A replica calls ShouldFlush only after a publish, or if one of the three conditions of its maintenance holds.
-func TestIdleMemtablesDoNotKeepThrottlingAnotherStore(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		const storeCount, budgetBytes = 16, 1 << 20
-		environment := newTestEnvironment(t, Config{FS: vfs.NewMem(), UnflushedBytes: budgetBytes}, defaultPolicy)
-		var workloads []*workload
-		for index := range storeCount {
-			workloads = append(workloads, newWorkload(t, environment, fmt.Sprint("/store", index), 10_000))
-		}
-		// The first store takes most of the budget, and each later one its share, so none flushes while it is written.
-		hot, idle, targetBytes := workloads[0], workloads[1:], int64(budgetBytes*9/10)
-		for _, w := range idle {
-			for w.isUniform = true; w.store.active.getMemoryBytes() < targetBytes; {
-				w.write(10)
-			}
-			targetBytes = budgetBytes / storeCount
-		}
-		time.Sleep(time.Minute)
-		hot.write(10)
-		store := idle[0].store
-		needsMaintenance := store.HasPendingCheckpoint() || store.HasExcessReplayWork() || store.NeedsErasureCheckpoint()
-		var violation error
-		if limit := hot.store.GetFlushRateLimit(); !math.IsInf(limit, 1) && !needsMaintenance {
-			violation = fmt.Errorf("a store is limited to %.0f bytes per second by memtables that have been idle for a minute", limit)
-		}
-		knownbug.ExpectFailure(t, "overload-2", violation)
-		idle[0].flush()
-		require.True(t, math.IsInf(hot.store.GetFlushRateLimit(), 1))
 	})
 }

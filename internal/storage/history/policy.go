@@ -157,16 +157,27 @@ func (s *Store) ShouldFlush() bool {
 		return s.interval.checkpoint.isStarted && (active.getMemoryBytes() >= limits.maxMemtableBytes ||
 			active.records.Len() > 0 && s.environment.getUnflushedBudget().isExceeded())
 	}
-	memoryBytes, unflushed := float64(active.getMemoryBytes()), s.environment.getUnflushedBudget()
+	ageMs := float64(active.ClockMs - active.sets[0].supersededMs)
+	return float64(active.getMemoryBytes()) >= active.flushJitter*float64(limits.maxMemtableBytes) ||
+		float64(len(active.sets)) >= active.flushJitter*float64(limits.maxMemtableRoots) ||
+		ageMs >= active.flushJitter*float64(limits.maxMemtableAgeMs) ||
+		ageMs >= active.flushJitter*float64(limits.minMemtableAgeMs) && s.hasManyChangesPerKey() ||
+		s.HasExcessReplayWork() || s.isCheckpointDueForErasure() && !s.interval.checkpoint.isStarted ||
+		s.exceedsUnflushedShare(active)
+}
+
+// NeedsMaintenance reports whether the writer should call AdvanceCheckpoint and ShouldFlush, even without a publish.
+func (s *Store) NeedsMaintenance() bool {
+	return s.HasPendingCheckpoint() || s.HasExcessReplayWork() || s.NeedsErasureCheckpoint() || s.exceedsUnflushedShare(&s.view.Load().active)
+}
+
+// exceedsUnflushedShare reports whether the node's budget needs a flush of active. It may hold for an idle store, since
+// GetFlushRateLimit counts that store's memtable against all others.
+func (s *Store) exceedsUnflushedShare(active *memtable) bool {
+	unflushed := s.environment.getUnflushedBudget()
 	// Sealed memtables do not count, or every store would flush until the first flushes had ended.
 	unflushed.usedBytes -= s.environment.sealedBytes.Load()
-	ageMs := float64(active.ClockMs - active.sets[0].supersededMs)
-	return memoryBytes >= s.flushJitter*float64(limits.maxMemtableBytes) ||
-		float64(len(active.sets)) >= s.flushJitter*float64(limits.maxMemtableRoots) ||
-		ageMs >= s.flushJitter*float64(limits.maxMemtableAgeMs) ||
-		ageMs >= s.flushJitter*float64(limits.minMemtableAgeMs) && s.hasManyChangesPerKey() ||
-		s.HasExcessReplayWork() || s.isCheckpointDueForErasure() && !s.interval.checkpoint.isStarted ||
-		unflushed.isExceeded() && memoryBytes >= 2*s.flushJitter*float64(unflushed.shareBytes)
+	return unflushed.isExceeded() && float64(active.getMemoryBytes()) >= 2*active.flushJitter*float64(unflushed.shareBytes)
 }
 
 func (s *Store) hasManyChangesPerKey() bool {

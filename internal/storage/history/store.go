@@ -38,10 +38,9 @@ type Store struct {
 	listOwnerScrubTasks atomic.Pointer[func() []ScrubTask]
 
 	// These fields belong to the writer.
-	active      memtable
-	interval    interval
-	flushJitter float64 // in [0.5, 1); spreads the flushes of a node's stores in time
-	// checkpointJitter is the same for checkpoints. It lasts for the whole interval, or the lowest of many draws would end each.
+	active   memtable
+	interval interval
+	// checkpointJitter is memtable.flushJitter for checkpoints. It lasts for the whole interval, or the lowest of many draws would end each.
 	checkpointJitter float64
 	// lastStagedKeyCount sizes the next key table, so that it need not grow.
 	lastStagedKeyCount int
