@@ -53,6 +53,8 @@ func (e *Environment) areFlushesBehind() bool {
 	return e.sealedBytes.Load() > e.config.UnflushedBytes/4
 }
 
+func (e *Environment) areMergesBehind() bool { return e.mergeBacklogBytes.Load() > 0 }
+
 // throttleWriter bounds the memory of a replica whose flushes are slower than its leader's. It waits for this
 // store's running flush at twice the limits of GetFlushRateLimit.
 func (s *Store) throttleWriter() {

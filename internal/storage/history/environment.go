@@ -194,7 +194,6 @@ func newEnvironment(config Config, limits policy) *Environment {
 		}),
 		blocks:          newBlockCache(config.MemoryBytes / 8),
 		flushTurn:       make(chan struct{}, 1),
-		diskQueue:       newDiskQueue(),
 		encodingSlots:   make(chan struct{}, maxEncodingFlushes),
 		flushSlots:      make(chan struct{}, maxConcurrentFlushes),
 		compactionSlots: make(chan struct{}, compactionSlotCount),
@@ -205,6 +204,7 @@ func newEnvironment(config Config, limits policy) *Environment {
 		stop:            make(chan struct{}),
 		stores:          map[*Store]struct{}{},
 	}
+	environment.diskQueue = newDiskQueue(environment.areFlushesBehind, environment.areMergesBehind)
 	environment.scrubbedAsOf.Store(new(time.Now()))
 	environment.maintenance.Go(environment.runMaintenance)
 	if config.ScrubPeriod > 0 {
@@ -222,7 +222,7 @@ func (e *Environment) runMaintenance() {
 			return
 		case now := <-ticker.C:
 			e.blocks.clearIfUnused()
-			e.mergeRate.finishInterval(e.policy.maintenanceInterval, e.mergeBacklogBytes.Load() > 0)
+			e.mergeRate.finishInterval(e.policy.maintenanceInterval, e.areMergesBehind())
 			e.changesPerSecond.Store((e.changesPerSecond.Load() + int64(float64(e.changeCount.Swap(0))/e.policy.maintenanceInterval.Seconds())) / 2)
 			e.mutex.Lock()
 			for store := range e.stores {

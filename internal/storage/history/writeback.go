@@ -19,27 +19,84 @@ const (
 	fastSyncDuration = 2 * time.Millisecond
 	maxSyncCount     = 64
 	writebackWeight  = maxSyncCount / maxWritebackCount
+
+	// A disk is saturated while its writes take twice their shortest time and maxQueueingDelay, in the mean of about
+	// writeSampleCount. Half as many operations then keep it busy, and the merges queue one write, so the flushes go first.
+	maxQueueingDelay = time.Millisecond
+	writeSampleCount = 16
 )
 
-// diskQueue admits operations in the order of their arrival.
+// diskQueue admits operations in the order of their arrival. A write of a merge first takes mergeSlots.
 type diskQueue struct {
-	slots *semaphore.Weighted
-	// minSyncNanoseconds is 1 + the shortest sync of a file so far, or 0 before the first.
-	minSyncNanoseconds atomic.Int64
+	slots, mergeSlots *semaphore.Weighted
+	// While the flushes or the merges are behind, clients wait for them too, so they do not yield to the log.
+	areFlushesBehind, areMergesBehind func() bool
+	// minSync is the shortest sync of a file so far, and minWrite the shortest write of writebackBytes.
+	minSync, minWrite    minDuration
+	meanWriteNanoseconds atomic.Int64
 }
 
-func newDiskQueue() *diskQueue { return &diskQueue{slots: semaphore.NewWeighted(maxSyncCount)} }
+// minDuration holds 1 + the nanoseconds of its shortest sample, or 0 before the first.
+type minDuration struct{ atomic.Int64 }
+
+// addSample may lose a concurrent update, which the next one corrects.
+func (m *minDuration) addSample(duration time.Duration) {
+	if actual, previous := int64(duration)+1, m.Load(); previous == 0 || actual < previous {
+		m.Store(actual)
+	}
+}
+
+func newDiskQueue(areFlushesBehind, areMergesBehind func() bool) *diskQueue {
+	return &diskQueue{
+		slots: semaphore.NewWeighted(maxSyncCount), mergeSlots: semaphore.NewWeighted(maxWritebackCount),
+		areFlushesBehind: areFlushesBehind, areMergesBehind: areMergesBehind,
+	}
+}
+
+// shouldYieldToLog reports whether the disk is saturated and the merges can wait.
+func (q *diskQueue) shouldYieldToLog() bool {
+	return q.meanWriteNanoseconds.Load() > 2*q.minWrite.Load()+int64(maxQueueingDelay) && !q.areMergesBehind()
+}
+
+func runInSlots(slots *semaphore.Weighted, weight int64, operation func() error) error {
+	_ = slots.Acquire(context.Background(), weight) // Only the context can fail it.
+	defer slots.Release(weight)
+	return operation()
+}
 
 func (q *diskQueue) runWeighted(weight int64, operation func() error) error {
-	_ = q.slots.Acquire(context.Background(), weight) // Only the context can fail it.
-	defer q.slots.Release(weight)
-	return operation()
+	if q.shouldYieldToLog() && !q.areFlushesBehind() {
+		weight *= 2
+	}
+	return runInSlots(q.slots, weight, operation)
+}
+
+// runWrite runs a write of writebackBytes.
+func (q *diskQueue) runWrite(write func() error) error {
+	return q.runWeighted(writebackWeight, func() error {
+		startedAt := time.Now()
+		err := write()
+		if duration := time.Since(startedAt); err == nil {
+			q.minWrite.addSample(duration)
+			q.meanWriteNanoseconds.Add((int64(duration) - q.meanWriteNanoseconds.Load()) / writeSampleCount)
+		}
+		return err
+	})
+}
+
+// runMergeWrite is runWrite for a merge or a compaction.
+func (q *diskQueue) runMergeWrite(write func() error) error {
+	weight := int64(1)
+	if q.shouldYieldToLog() {
+		weight = maxWritebackCount
+	}
+	return runInSlots(q.mergeSlots, weight, func() error { return q.runWrite(write) })
 }
 
 // runOperation runs a sync or a deletion.
 func (q *diskQueue) runOperation(operation func() error) error {
 	weight := int64(1)
-	if minNanoseconds := q.minSyncNanoseconds.Load(); minNanoseconds > 0 {
+	if minNanoseconds := q.minSync.Load(); minNanoseconds > 0 {
 		weight = min(max(writebackWeight*int64(fastSyncDuration)/minNanoseconds, 1), writebackWeight)
 	}
 	return q.runWeighted(weight, operation)
@@ -49,9 +106,8 @@ func (q *diskQueue) syncFile(file vfs.File) error {
 	return q.runOperation(func() error {
 		startedAt := time.Now()
 		err := file.SyncData()
-		// A concurrent update may be lost, which the next one corrects.
-		if actual, previous := int64(time.Since(startedAt))+1, q.minSyncNanoseconds.Load(); err == nil && (previous == 0 || actual < previous) {
-			q.minSyncNanoseconds.Store(actual)
+		if err == nil {
+			q.minSync.addSample(time.Since(startedAt))
 		}
 		return err
 	})
@@ -71,6 +127,7 @@ const (
 type writebackFile struct {
 	vfs.File
 	queue                      *diskQueue
+	isMergeOutput              bool
 	writtenBytes, flushedBytes int64
 }
 
@@ -79,7 +136,7 @@ func (e *Environment) createWritebackFile(path string, category vfs.DiskWriteCat
 	if err != nil {
 		return nil, err
 	}
-	return &writebackFile{File: handle, queue: e.diskQueue}, nil
+	return &writebackFile{File: handle, queue: e.diskQueue, isMergeOutput: category != RequiredCategory}, nil
 }
 
 func (f *writebackFile) Write(data []byte) (int, error) {
@@ -87,7 +144,11 @@ func (f *writebackFile) Write(data []byte) (int, error) {
 	f.writtenBytes += int64(count)
 	for err == nil && f.writtenBytes-f.flushedBytes >= writebackBytes {
 		f.flushedBytes += writebackBytes
-		err = f.queue.runWeighted(writebackWeight, f.writeBack)
+		if f.isMergeOutput {
+			err = f.queue.runMergeWrite(f.writeBack)
+		} else {
+			err = f.queue.runWrite(f.writeBack)
+		}
 	}
 	return count, err
 }
