@@ -49,7 +49,7 @@ func (e *Environment) loadCatalog(directory string) (files map[string]*segmentFi
 			break
 		}
 		path := filesystem.PathJoin(directory, description.getFileName())
-		last = &segmentFile{e.files.NewFile(path, fields[:metadataBytes]), description, int64(binary.LittleEndian.Uint64(fields[metadataBytes:]))}
+		last = &segmentFile{File: e.files.NewFile(path, fields[:metadataBytes]), metadata: description, fileBytes: int64(binary.LittleEndian.Uint64(fields[metadataBytes:]))}
 		files[path], end = last, catalogEnd{end.recordCount + 1, description.End.Number, checksum}
 	}
 	// A copied directory can pair a catalog with other files of the same names. The checksums chain the

@@ -72,7 +72,7 @@ func (s *Store) createFile(description metadata, category vfs.DiskWriteCategory,
 	if err != nil {
 		return nil, err
 	}
-	return &segmentFile{file, description, fileBytes}, nil
+	return &segmentFile{File: file, metadata: description, fileBytes: fileBytes}, nil
 }
 
 // deleteFiles needs no fsync: a file that reappears after a crash is deleted again by Open.
@@ -122,7 +122,7 @@ func (e *Environment) readSegmentFile(path string) (*segmentFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
-	return &segmentFile{e.files.NewFile(path, encoded), description, fileBytes}, nil
+	return &segmentFile{File: e.files.NewFile(path, encoded), metadata: description, fileBytes: fileBytes}, nil
 }
 
 // loadDirectory returns a view of the files in directory. It deletes temporary files and the inputs

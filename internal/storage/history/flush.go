@@ -124,6 +124,7 @@ func (s *Store) writeSealedMemtables(lastNumber uint32) error {
 		if err != nil {
 			return fmt.Errorf("flush segment %d: %w", number, err)
 		}
+		file.publishedBytes = table.publishedBytes
 		// Live diffs need only the values of the latest durable memtable that is not empty, and none of older ones.
 		durable := *table
 		durable.records, durable.state = table.records.GetPrefix(table.valueBytes), nil

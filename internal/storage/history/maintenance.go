@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
 	"github.com/fourwinds-freight/rootdiff/internal/storage/segment"
 )
 
@@ -19,6 +20,8 @@ const (
 // While there is none, Environment.mutex guards it.
 type maintenanceState struct {
 	isRunning atomic.Bool
+	// urgencySignal wakes a goroutine that began to wait for a slot before the store's merges were urgent.
+	urgencySignal chan struct{}
 	// compactedNumber is the base of the last compaction, which may have replaced no file.
 	compactedNumber atomic.Uint32
 	retryAt         time.Time
@@ -29,7 +32,13 @@ type maintenanceState struct {
 // scheduleMaintenance starts background work if any is due, or if a Frozen has delayed the deletion of files.
 func (s *Store) scheduleMaintenance(now time.Time) {
 	state := &s.maintenance
-	if state.isRunning.Load() || now.Before(state.retryAt) {
+	if state.isRunning.Load() {
+		if s.hasUrgentMerges() {
+			wait.Notify(state.urgencySignal)
+		}
+		return
+	}
+	if now.Before(state.retryAt) {
 		return
 	}
 	s.viewMutex.Lock()
@@ -53,14 +62,18 @@ func (s *Store) scheduleMaintenance(now time.Time) {
 // its slot until its segments are compacted, or every store would write its copy before the first had freed any space.
 func (s *Store) compact() error {
 	for {
-		slots, backlogSlots := s.environment.compactionSlots, s.environment.backlogSlots
-		if !s.hasUrgentMerges() {
+		slots, backlogSlots, urgencySignal := s.environment.compactionSlots, s.environment.backlogSlots, s.maintenance.urgencySignal
+		if s.hasUrgentMerges() {
+			urgencySignal = nil
+		} else {
 			backlogSlots = nil
 		}
 		select {
 		case slots <- struct{}{}:
 		case backlogSlots <- struct{}{}:
 			slots = backlogSlots
+		case <-urgencySignal:
+			continue
 		case <-s.closed:
 			return ErrClosed
 		}

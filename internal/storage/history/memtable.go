@@ -21,10 +21,11 @@ var mergedBlockSets = [...]int{256, 16}
 // memtable is a segment in memory. It only grows by appending, so a copy is an immutable snapshot.
 type memtable struct {
 	boundary
-	records     segment.Buffer // values, and the nodes of a checkpoint
-	valueBytes  int            // the prefix of records that holds all values; set when sealed
-	state       []byte         // set when sealed
-	flushJitter float64        // in [0.5, 1); spreads the flushes of a node's stores in time
+	records        segment.Buffer // values, and the nodes of a checkpoint
+	valueBytes     int            // the prefix of records that holds all values; set when sealed
+	state          []byte         // set when sealed
+	flushJitter    float64        // in [0.5, 1); spreads the flushes of a node's stores in time
+	publishedBytes uint64         // the keys and new values of the changes
 	changeLog
 }
 

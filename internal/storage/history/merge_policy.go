@@ -27,14 +27,16 @@ type mergePlanner struct {
 	baseIndex              int
 	// isDiskLow makes expiry worthwhile for less garbage.
 	isDiskLow bool
-	// batchJitter scales the batch of segments. The stores of a node grow alike, and would otherwise all merge at once.
-	batchJitter float64
+	// batchJitter scales the batch of segments, and baseJitter the input of a base merge. The stores of a node grow
+	// alike, and would otherwise all merge at once. Each lasts until its merge, or the lowest of many draws would start it.
+	batchJitter, baseJitter float64
 }
 
 // listDueMerges returns the merges that are due, the most urgent first. Only one of them may run.
 func (s *Store) listDueMerges(current *view) (due []merge) {
 	p := mergePlanner{view: current, limits: &s.environment.policy, baseIndex: current.getBaseIndex(), isDiskLow: s.environment.config.IsDiskLow()}
 	p.batchJitter = 1 + p.limits.segmentBatchSpread*(2*s.drawJitter(current.getMergedNumber())-1)
+	p.baseJitter = 1 + p.limits.baseMergeSpread*(2*s.drawJitter(p.getBaseEndNumber())-1)
 	p.horizonMs, p.holds = s.getStoredRetention()
 	p.cycles, p.retentionMs = s.getErasureCycles(), s.estimateRetentionMs(current, p.horizonMs)
 	if len(current.runs) == 0 && current.baseNumber > 0 {
@@ -52,6 +54,14 @@ func (s *Store) listDueMerges(current *view) (due []merge) {
 		}
 	}
 	return due
+}
+
+// getBaseEndNumber returns the last segment that the base run covers, or 0.
+func (p *mergePlanner) getBaseEndNumber() uint32 {
+	if p.baseIndex < 0 {
+		return 0
+	}
+	return p.runs[p.baseIndex].End.Number
 }
 
 // isExpired reports whether every root before end is past the horizon.
@@ -142,12 +152,13 @@ func (p *mergePlanner) makeBaseRebuild(last *boundary) merge {
 	return merge{kind: rebuildBase, end: end, last: *last, outputBytes: last.estimateBaseBytes()}
 }
 
-// planBaseMerge waits for forward runs as large as the base, so each write pays for one copy of a live value.
+// planBaseMerge waits for forward runs about as large as the base, so each write pays for one copy of a live value.
 func (p *mergePlanner) planBaseMerge() merge {
 	minBytes, forwardBytes := p.limits.minBaseMergeBytes, uint64(0)
 	if p.baseIndex >= 0 {
 		minBytes = max(minBytes, p.runs[p.baseIndex].PayloadBytes)
 	}
+	minBytes = uint64(p.baseJitter * float64(minBytes))
 	for _, run := range p.runs[p.baseIndex+1:] {
 		forwardBytes += run.PayloadBytes
 	}
@@ -260,11 +271,11 @@ func sumHistoryBytes(files []*segmentFile) (byteCount uint64) {
 	return byteCount
 }
 
-// estimateHistoryBytes leaves out the tree nodes, which a checkpoint makes most of a segment. It assumes
-// that the written values have the mean size of the live ones.
-func (m *metadata) estimateHistoryBytes() uint64 {
-	if m.End.KeyCount == 0 {
-		return m.PayloadBytes
+// estimateHistoryBytes leaves out the tree nodes, which a checkpoint makes most of a segment. It counts at
+// least the mean size of the live records for each change, which is all that is known of a file from before Open.
+func (f *segmentFile) estimateHistoryBytes() uint64 {
+	if f.End.KeyCount == 0 {
+		return f.PayloadBytes
 	}
-	return min(m.PayloadBytes, m.ChangeCount*(m.End.LiveBytes/m.End.KeyCount))
+	return min(f.PayloadBytes, max(f.publishedBytes, f.ChangeCount*(f.End.LiveBytes/f.End.KeyCount)))
 }

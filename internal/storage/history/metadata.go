@@ -99,6 +99,8 @@ type segmentFile struct {
 	*segment.File
 	metadata
 	fileBytes int64
+	// publishedBytes is that of the file's memtable. It is not stored, so it is 0 unless this Store has flushed the file.
+	publishedBytes uint64
 }
 
 // rootTable is the Roots section: for each change set, the root at which it starts and the clock at

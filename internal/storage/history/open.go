@@ -28,7 +28,7 @@ func (e *Environment) openStore(directory string, isLinked bool) (store *Store, 
 		return nil, nil, err
 	}
 	store = &Store{environment: e, id: e.allocateStoreID(), directory: directory, catalogEnd: end}
-	store.loader.store, store.closed = store, make(chan struct{})
+	store.loader.store, store.closed, store.maintenance.urgencySignal = store, make(chan struct{}), make(chan struct{}, 1)
 	if isLinked {
 		store.lastLinkedNumber = loaded.getDurableNumber()
 	}

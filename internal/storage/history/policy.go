@@ -71,6 +71,8 @@ type policy struct {
 	maxCachedDiffKeys uint64
 	// minBaseMergeBytes keeps a small base from producing many small undo runs.
 	minBaseMergeBytes uint64
+	// The input of a base merge is as large as the base, varied by up to the fraction baseMergeSpread.
+	baseMergeSpread float64
 	// Merged segments are compacted at maxMergedFiles files, or at nodeGarbageRatio times the size of the tree.
 	maxMergedFiles   int
 	nodeGarbageRatio uint64
@@ -123,6 +125,7 @@ var defaultPolicy = policy{
 	maxIndexedSegments:      failpoint.SelectLimit[uint32](96, 4),
 	maxCachedDiffKeys:       failpoint.SelectLimit[uint64](4096, 256),
 	minBaseMergeBytes:       failpoint.SelectLimit[uint64](32<<20, 16<<10),
+	baseMergeSpread:         1.0 / 4,
 	maxMergedFiles:          failpoint.SelectLimit(192, 8),
 	nodeGarbageRatio:        4,
 	maintenanceInterval:     time.Second,

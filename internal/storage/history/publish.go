@@ -115,6 +115,7 @@ func (s *Store) recordPendingWrites(list *changeList) {
 		if write.isAbsent {
 			s.interval.deleteCount++
 		}
+		active.publishedBytes += uint64(len(key)) + uint64(after.size)
 		s.interval.payloadBytes += uint64(len(key)) + uint64(after.size)
 		s.interval.garbageBytes += uint64(len(key)) + uint64(write.before.size)
 	}

@@ -126,6 +126,10 @@ func (w *runWriter) copyValue(r *reader, key []byte, value valueRef, streamID in
 	if value.size == 0 {
 		return nil
 	}
+	// One key may have gigabytes of versions, and a merge checks its progress only between keys.
+	if r.store.isClosed.Load() {
+		return ErrClosed
+	}
 	source, err := r.locateValue(key, value)
 	if err != nil {
 		return err

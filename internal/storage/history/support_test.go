@@ -36,6 +36,7 @@ var smallPolicy = func() policy {
 	small.maintenanceInterval = time.Hour
 	small.segmentBatchFiles, small.minBaseMergeBytes, small.maxMergedFiles = 2, 32<<10, 8
 	small.maxIndexedSegments, small.segmentBatchSpread, small.maxCachedDiffKeys = 4, 0, 300
+	small.baseMergeSpread = 0
 	small.forwardTier, small.undoTier = tierPolicy{3, 2}, tierPolicy{3, 2}
 	small.catalogBatchFiles, small.minCodedBytes = 4, 1<<10
 	small.maxDeletedKeys, small.minNodeFileBytes = 2, 4<<10
