@@ -85,21 +85,38 @@ func (n *node) handleLogFailure(err error) {
 // runLogScrub verifies the log and the placement's files twice per scrub period, since an idle node keeps the same file for months. The first
 // pass follows the start, which has read only the indexes of the older files.
 func (n *node) runLogScrub(ctx context.Context) {
-	const fileInterval, maxStartDelay = 100 * time.Millisecond, time.Minute
-	for number, delay := uint64(0), min(n.config.ScrubPeriod/2, maxStartDelay); wait.Sleep(ctx, delay); {
-		var err error
-		number, err = n.log.VerifyFile(number + 1)
-		if err != nil && n.log.GetFailure() != nil {
-			n.handleLogFailure(err)
-		} else if err != nil {
-			n.logger.Warn("could not verify a log file", "file", number, "error", err)
-		}
-		delay = fileInterval
-		if number == 0 {
+	const minFileInterval, maxFileInterval, maxStartDelay = 100 * time.Millisecond, time.Second, time.Minute
+	// Each file is read from the device at full speed, which delays the syncs of a busy log.
+	fileInterval := min(max(n.config.ScrubPeriod/1000, minFileInterval), maxFileInterval)
+	for delay := min(n.config.ScrubPeriod/2, maxStartDelay); wait.Sleep(ctx, delay); delay = max(n.config.ScrubPeriod/2, fileInterval) {
+		// The count includes the log's next file, and the call that finds no further one.
+		if verifyLogFiles(ctx, n.log.Stats().FileCount+2, fileInterval, n.verifyLogFile) {
 			n.agent.ScrubFiles()
-			delay = max(n.config.ScrubPeriod/2, fileInterval)
 		}
 	}
+}
+
+// verifyLogFiles makes a pass of at most maxCallCount calls, since a busy log adds files faster than they are verified.
+// verifyFile has the parameter and result of raftlog.Log.VerifyFile. The result is false if ctx has ended the pass.
+func verifyLogFiles(ctx context.Context, maxCallCount int, interval time.Duration, verifyFile func(minNumber uint64) uint64) bool {
+	number := verifyFile(1)
+	for callCount := 1; number > 0 && callCount < maxCallCount; callCount++ {
+		if !wait.Sleep(ctx, interval) {
+			return false
+		}
+		number = verifyFile(number + 1)
+	}
+	return true
+}
+
+func (n *node) verifyLogFile(minNumber uint64) (number uint64) {
+	number, err := n.log.VerifyFile(minNumber)
+	if err != nil && n.log.GetFailure() != nil {
+		n.handleLogFailure(err)
+	} else if err != nil {
+		n.logger.Warn("could not verify a log file", "file", number, "error", err)
+	}
+	return number
 }
 
 // quarantineData moves the node's state aside, so that it rejoins as if its disk were empty. Nothing

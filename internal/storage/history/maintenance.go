@@ -85,7 +85,8 @@ func (s *Store) compact() error {
 	}
 }
 
-// runStepsInSlot runs one step, and further ones while merged segments are due for compaction.
+// runStepsInSlot runs one step, and further ones while merged segments are due for compaction, or only the erasure is due.
+// After another wait for a slot the next merge could be due, so the store would never record that its erasure had ended.
 func (s *Store) runStepsInSlot() (hasWorked bool, err error) {
 	for {
 		hasWorked, err = s.runMaintenanceStep()
@@ -95,7 +96,9 @@ func (s *Store) runStepsInSlot() (hasWorked bool, err error) {
 			return hasWorked, err
 		}
 		current := s.view.Load()
-		if base, _ := s.listDueWork(current); base == nil || len(current.runs) == 0 {
+		base, merges := s.listDueWork(current)
+		isOnlyErasureDue := base == nil && len(merges) == 0 && s.isErasureDue()
+		if base == nil && !isOnlyErasureDue || len(current.runs) == 0 {
 			return true, nil
 		}
 	}

@@ -101,3 +101,29 @@ func TestMergeStopsWithinTheVersionsOfOneKey(t *testing.T) {
 	require.Zero(t, h.environment.Stats().MergeCount)
 	h.store.isClosed.Store(false)
 }
+
+func TestErasureEndsInTheSlotOfItsMerge(t *testing.T) {
+	h := newHarness(t, 1, Config{FS: vfs.NewMem()}, smallPolicy)
+	for range 4 {
+		h.writeSegments(2)
+		require.NoError(t, h.store.compact())
+	}
+	for h.writeSegments(1); h.store.interval.segmentCount > 0; {
+		h.writeSegments(1)
+	}
+	h.expireBefore(len(h.roots) - 1)
+	for range ErasureLagPeriods + 1 {
+		h.store.AdvanceErasure(0)
+	}
+	for slotCount := 0; ; slotCount++ {
+		base, merges := h.store.listDueWork(h.store.view.Load())
+		if base == nil && len(merges) == 0 {
+			require.Positive(t, slotCount)
+			break
+		}
+		require.True(t, h.store.isErasureDue())
+		_, err := h.store.runStepsInSlot()
+		require.NoError(t, err)
+	}
+	require.Zero(t, h.store.GetErasureAge())
+}

@@ -22,7 +22,7 @@ const (
 
 	// A disk is saturated while its writes take twice their shortest time and maxQueueingDelay, in the mean of about
 	// writeSampleCount. Half as many operations then keep it busy, and the merges queue one write, so the flushes go first.
-	maxQueueingDelay = time.Millisecond
+	maxQueueingDelay = 2 * time.Millisecond
 	writeSampleCount = 16
 )
 
