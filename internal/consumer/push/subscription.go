@@ -157,7 +157,7 @@ func (s *Service) openSubscription(owner *subscriber, request *rootdiffv1.PushSu
 	added := &subscription{id: request.Id, subscriber: owner, shards: make([]uint64, (shardCount+63)/64), prefixes: keyspace.NormalizePrefixes(request.Prefixes),
 		detail: history.DetailValue, slot: wire.SlotID{NameHash: request.SlotNameHash, Number: request.SlotNumber},
 		progressInterval: min(max(time.Duration(request.ProgressIntervalMs)*time.Millisecond, wire.MinProgressInterval), wire.MaxProgressInterval)}
-	added.progressDueAt = now.Add(rand.N(added.progressInterval))
+	added.progressDueAt = now.Add(rand.N(added.progressInterval - sweepInterval)) // The next sweep sends it.
 	if request.KeysOnly {
 		added.detail = history.DetailKey
 	} else if request.OldValues {
