@@ -44,6 +44,8 @@ type cluster struct {
 	memberCount atomic.Int32
 
 	lastRequestID atomic.Uint64
+	// deferredJoinCount is the sum of the followers' deferredShards.
+	deferredJoinCount atomic.Int64
 	// A page of writers is allocated by its first write; see getWriter.
 	writers [wire.MaxShardCount / writerPageShardCount]atomic.Pointer[writerPage]
 	// keyReads holds the unused *keyRead.

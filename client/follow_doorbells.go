@@ -37,8 +37,9 @@ func (f *follower) setLatestRoot(shard *followedShard, root *wire.Root, depths w
 	}
 }
 
-// resumeDoorbells brings shard.latest up to date. The last lag mark also covers the dropped doorbells.
-func (f *follower) resumeDoorbells(shard *followedShard) {
+// refreshLatestRoot brings shard.latest up to date if its doorbells are suspended, and resumes those unless staysSuspended.
+// The last lag mark also covers the dropped doorbells.
+func (f *follower) refreshLatestRoot(shard *followedShard, staysSuspended bool) {
 	s, shardID := f.subscription, shard.reader.shard
 	if !s.suspended.hasShard(shardID) {
 		return
@@ -46,7 +47,7 @@ func (f *follower) resumeDoorbells(shard *followedShard) {
 	h := s.hub
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	s.suspended.setShard(shardID, false)
+	s.suspended.setShard(shardID, staysSuspended)
 	if f.ctx.Err() != nil || !h.known.hasShard(shardID) { // The hub may have replaced its table, or will deliver the next root.
 		return
 	}

@@ -23,6 +23,8 @@ const (
 	maxDenseShardCount  = 16
 	maxJoinFailureCount = 20
 	joinRetryDelay      = 250 * time.Millisecond
+	// Each deferred shard of the client extends that delay by deferredJoinCost, so that a gateway's retries take a fraction of a core.
+	deferredJoinCost = 3 * time.Microsecond
 )
 
 // pushState is the life cycle of a shard in a subscription.
@@ -93,12 +95,14 @@ func (f *follower) forgetSubscription(s *pushSubscription) {
 	}
 }
 
-// canJoin reports whether the diff that shard needs is probably short. Pushes lack the reverted keys that a fenced sink needs,
-// and do not wait for the standby site.
+// acceptsPushes is false for a fenced sink, since pushes lack the reverted keys, and with StandbyOnly, since they do not wait for the standby site.
+func (f *follower) acceptsPushes() bool { return !f.options.FencedSink && !f.options.StandbyOnly }
+
+// canJoin reports whether the diff that shard needs is probably short.
 func (f *follower) canJoin(shard *followedShard) bool {
 	reader := &shard.reader
 	return shard.isLive() && reader.fromKind == rootExact && reader.slot == shard.slot && shard.reconciler == nil && shard.readFailureCount == 0 &&
-		shard.diffBytes <= wire.MaxPushBytes/2 && !f.options.FencedSink && !f.options.StandbyOnly && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
+		shard.diffBytes <= wire.MaxPushBytes/2 && f.acceptsPushes() && getMonotonicTime() >= shard.resubscribeAt && f.ctx.Err() == nil
 }
 
 func (f *follower) isSparse(shard *followedShard) bool {
@@ -144,15 +148,17 @@ func (f *follower) joinEarly(shard *followedShard) {
 func (f *follower) deferJoin(shard *followedShard) {
 	if len(f.deferredShards) == 0 {
 		f.cluster.client.refreshTopology()
-		f.runLater(wait.AddJitter(joinRetryDelay), func() {
+		f.runLater(wait.AddJitter(joinRetryDelay+time.Duration(f.cluster.deferredJoinCount.Load())*deferredJoinCost), func() {
 			shards := f.deferredShards
 			f.deferredShards = nil
+			f.cluster.deferredJoinCount.Add(-int64(len(shards)))
 			for _, deferred := range shards {
 				deferred.isBackingOff = false
 				f.enqueueShard(deferred)
 			}
 		})
 	}
+	f.cluster.deferredJoinCount.Add(1)
 	shard.isBackingOff, f.deferredShards = true, append(f.deferredShards, shard)
 }
 

@@ -1,14 +1,33 @@
 package client
 
 import (
+	"slices"
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	rootdiffv1 "github.com/fourwinds-freight/rootdiff/api/rootdiff/v1"
 	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
+	"github.com/fourwinds-freight/rootdiff/internal/base/wait"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
 // A Follow inside a node has an rpc.PageQuota, to which it charges each page from before its request until
 // its handler returns. Without one, the functions in this file do nothing. They require follower.mutex.
+
+const (
+	// The quota would admit 100,000 pages of wire.SparsePageBytes. They would wait for seconds, in front of the node's other reads.
+	maxUnansweredPageCount = 4096
+	replicaCheckInterval   = 100 * time.Millisecond
+)
+
+// followerQuota is the part of a follower that accounts for its pages.
+type followerQuota struct {
+	// spareQuotaBytes is reserved and belongs to no shard yet. It is 0 outside requestPages.
+	spareQuotaBytes         int
+	lastPageBytes           int
+	isReplicaCheckScheduled bool
+}
 
 // shardQuota is the part of a followedShard that accounts for its page.
 type shardQuota struct {
@@ -22,17 +41,54 @@ type shardQuota struct {
 // isLive reports whether the next page of s starts a diff that a doorbell caused.
 func (s *followedShard) isLive() bool { return !s.needsCurrentRoot && !s.reader.isMidDiff() }
 
+// expectsEmptyPage reports whether shard only reads its next page in order to be pushed again, and the last pages were nearly empty.
+// Such pages share one reservation. Otherwise each of many followers would get one page at a time, which would cost its own messages.
+func (f *follower) expectsEmptyPage(shard *followedShard) bool {
+	return !shard.reader.isMidDiff() && f.isSparse(shard) && f.acceptsPushes() && f.lastPageBytes < wire.SparsePageBytes/2
+}
+
 // reserveQuota reports whether shard may request a page. If not, a worker wakes once it may.
 func (f *follower) reserveQuota(shard *followedShard) bool {
 	if f.quota == nil {
 		return true
 	}
-	byteCount := max(shard.reader.pageBytes, int(shard.discardedPageBytes))
-	if !f.quota.RequestPage(shard.isLive(), byteCount, f.subscription.wake) {
-		return false
+	if f.expectsEmptyPage(shard) {
+		shard.reader.pageBytes = wire.SparsePageBytes
 	}
+	byteCount := max(shard.reader.pageBytes, int(shard.discardedPageBytes))
+	if byteCount > f.spareQuotaBytes {
+		f.releaseSpareQuota()
+		if shard.reader.pageBytes == wire.SparsePageBytes && f.awaitsReplicas(shard) {
+			return false
+		}
+		requestedBytes := max(byteCount, wire.FirstPageBytes)
+		if !f.quota.RequestPage(shard.isLive(), requestedBytes, f.subscription.wake) {
+			return false
+		}
+		f.spareQuotaBytes = requestedBytes
+	}
+	f.spareQuotaBytes -= byteCount
 	shard.shardQuota = shardQuota{quotaBytes: int32(byteCount)}
 	return true
+}
+
+// awaitsReplicas reports whether a replica of shard has maxUnansweredPageCount requests of this client. If so, a worker wakes later.
+func (f *follower) awaitsReplicas(shard *followedShard) bool {
+	isBusy := slices.ContainsFunc(f.cluster.routing.Load().getReplicas(shard.reader.shard), func(nodeID uint32) bool {
+		replica := f.cluster.getNode(nodeID)
+		return replica != nil && replica.pageCount.Load() >= maxUnansweredPageCount
+	})
+	if isBusy && !f.isReplicaCheckScheduled {
+		f.isReplicaCheckScheduled = true
+		f.runLater(wait.AddJitter(replicaCheckInterval), func() { f.isReplicaCheckScheduled = false })
+	}
+	return isBusy
+}
+
+// releaseSpareQuota follows each run of reserveQuota calls.
+func (f *follower) releaseSpareQuota() {
+	f.releaseQuota(f.spareQuotaBytes)
+	f.spareQuotaBytes = 0
 }
 
 // settleQuota charges the actual size of the page that shard has received, or reports that it must be discarded.
@@ -40,6 +96,7 @@ func (f *follower) settleQuota(shard *followedShard, page *rootdiffv1.PageReadRe
 	if f.quota == nil || page == nil {
 		return true
 	}
+	f.lastPageBytes = len(page.Changes)
 	byteCount := f.quota.GetChargeBytes(page.Changes)
 	excessBytes := byteCount - int(shard.quotaBytes)
 	if excessBytes <= 0 {

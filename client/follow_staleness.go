@@ -94,13 +94,16 @@ func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) 
 	now := getMonotonicTime()
 	for index, shardID := range f.shardIDs {
 		shard := f.shards[index]
-		if shard.wasUnavailable || lapsedShards.hasShard(shardID) {
-			f.resumeDoorbells(shard)
-			shard.requiredPosition = shard.latest.Position
-		}
+		hadOutage := shard.wasUnavailable || lapsedShards.hasShard(shardID)
 		_, isUnconfirmed := slices.BinarySearch(unconfirmed, shardID)
 		isLagging := shard.isBehind && now-shard.behindSince >= staleLag
 		shard.wasUnavailable = !shard.isConfirmed(!isUnconfirmed, now) || isLagging && shard.readFailureCount > 0
+		if hadOutage {
+			if !shard.wasUnavailable { // Otherwise the next heartbeat sets requiredPosition again.
+				f.refreshLatestRoot(shard, true)
+			}
+			shard.requiredPosition = shard.latest.Position
+		}
 		if shard.wasUnavailable || isLagging && shard.hasBeenCurrent || shard.storedPosition.Compare(shard.requiredPosition) < 0 {
 			staleShards = append(staleShards, shardID)
 		}

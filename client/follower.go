@@ -64,6 +64,7 @@ type follower struct {
 	// receivedPush saves receivePushes an allocation.
 	receivedPush   wire.Push
 	deferredShards []*followedShard
+	followerQuota
 	cursorRefresh
 	handlerTimes
 	// awaitedRoots is nil unless a run of checkAwaitedRoots is scheduled.
@@ -238,6 +239,7 @@ func (f *follower) requestPages() {
 	if !f.ready.isEmpty() && (2*f.reservedBytes > followBufferBytes || 2*f.callCount > pageLimit+f.handlerCount) {
 		return
 	}
+	defer f.releaseSpareQuota()
 	for !f.waiting.isEmpty() && f.reservedBytes < followBufferBytes && f.callCount < pageLimit {
 		if first := f.waiting.getFirst(); first.needsPage() && f.prepareSnapshot(first) && !f.reserveQuota(first) {
 			return
@@ -247,7 +249,7 @@ func (f *follower) requestPages() {
 		if !shard.needsPage() {
 			continue
 		}
-		f.resumeDoorbells(shard)
+		f.refreshLatestRoot(shard, false)
 		shard.updateReaderSlot()
 		reader := &shard.reader
 		// A cursor that the cluster stores trails the consumer, which may have a key from any later root.
@@ -264,12 +266,12 @@ func (f *follower) requestPages() {
 			}
 		}
 		if shard.readFailureCount > 0 {
-			reader.pageBytes = wire.FirstPageBytes
+			reader.pageBytes = min(reader.pageBytes, wire.FirstPageBytes)
 		}
 		// A single pass frees the reservation of an unavailable shard for the others.
 		call := f.cluster.newRead(f.ctx, reader.shard, pagesField)
 		call.isSinglePass, call.onDone = true, func() { f.handleCallDone(shard, call) }
-		call.isBulk = f.quota != nil && !shard.isLive()
+		call.isBulk = f.quota != nil && (!shard.isLive() || reader.pageBytes == wire.SparsePageBytes)
 		shard.call = call
 		f.callCount++
 		f.reserveBytes(shard, reader.pageBytes)

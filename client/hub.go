@@ -52,7 +52,7 @@ type subscription struct {
 	dirtySince    time.Duration
 	// muted holds the shards that setMuted has taken out of shards.
 	muted shardSet
-	// suspended holds those of shards whose doorbells are dropped until resumeDoorbells. Only the owner modifies it.
+	// suspended holds those of shards whose doorbells are dropped until refreshLatestRoot. Only the owner modifies it.
 	suspended shardSet
 	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
 	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.

@@ -4,6 +4,8 @@ package wire
 // identical and share a node's cache. They start small because Follow reserves a whole page for each of
 // many shards at once.
 const (
+	// SparsePageBytes is an exception. It precedes FirstPageBytes for a gateway's follower whose pages are mostly empty.
+	SparsePageBytes = 2 << 10
 	FirstPageBytes  = 64 << 10
 	secondPageBytes = 128 << 10
 	FullPageBytes   = 512 << 10
@@ -23,6 +25,8 @@ const (
 // GetNextPageBytes returns the size of the page that follows one of pageBytes.
 func GetNextPageBytes(pageBytes int) int {
 	switch pageBytes {
+	case SparsePageBytes:
+		return FirstPageBytes
 	case FirstPageBytes:
 		return secondPageBytes
 	case secondPageBytes:
