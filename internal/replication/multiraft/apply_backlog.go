@@ -1,49 +1,79 @@
 package multiraft
 
+import "slices"
+
 // A commit needs a follower's log and not its machine, and a busy node applies its leaders' entries first. So an overload
 // could go on at the leaders' speed, while the followers' logs grow and none of them can take over. The leader therefore
 // accepts writes only while a quorum applies them in time. A slow minority delays nothing.
 
-// maxApplyLagTicks leaves a follower time to defer its applies during a burst.
-const maxApplyLagTicks = ticksPerSecond
+const (
+	// maxApplyLagTicks leaves a follower time to defer its applies during a burst.
+	maxApplyLagTicks = ticksPerSecond
+	// At maxLagSampleCount every other sample is dropped.
+	maxLagSampleCount = 128
+)
 
-// applyLag measures how long a follower's machine takes to reach one released index after another. It counts ticks, so a
-// pause of the process adds nothing. The zero value belongs to a machine that has just opened.
+// lagSample says that the commit index was index at applyLag.clock tick.
+type lagSample struct {
+	index uint64
+	tick  int64
+}
+
+// applyLag follows a machine's distance from the commit index of the heartbeats. The zero value belongs to a machine that has just opened.
 type applyLag struct {
-	// targetIndex has been awaited since startTick.
-	targetIndex uint64
-	startTick   int64
-	// targetCount counts the targets so far.
-	targetCount int
-	// minTicks is the shortest wait for a target. It is high while the machine works off the replay after a restart, which
-	// must delay no write as long as the lag falls.
-	minTicks int64
+	// clock counts the ticks with a leader, up to updatedTick.
+	clock, updatedTick int64
+	// samples has the commit indexes above appliedIndex, the oldest first.
+	samples      []lagSample
+	appliedIndex uint64
+	// recentEntryCount is about the number of entries that were applied within maxApplyLagTicks.
+	recentEntryCount float64
+	// minTicks is the lowest lag since the machine reached its first sample, if hasMinTicks. It is high after the replay of a
+	// restart, which must delay no write as long as the lag falls.
+	minTicks    int64
+	hasMinTicks bool
+	// Until clock reaches overloadedUntil, shortly after an excessive backlog, no further burst is allowed for.
+	overloadedUntil int64
 }
 
-// update must precede isExcessive in the same tick.
-func (l *applyLag) update(tick int64, appliedIndex, releasedIndex, lastIndex uint64) {
-	switch waitTicks := tick - l.startTick; {
-	case l.targetCount == 0:
-		releasedIndex = lastIndex // The replica may not know the commit index yet.
-	case appliedIndex < min(l.targetIndex, lastIndex):
-		return
-	case l.targetCount == 1 || waitTicks < l.minTicks:
-		l.minTicks = waitTicks
+// recordHeartbeat reports whether the backlog is excessive: both its age and the time that applying it will take exceed maxApplyLagTicks.
+// By the age alone, writes would stop until the whole backlog is applied.
+func (l *applyLag) recordHeartbeat(tick int64, appliedIndex, commitIndex uint64) (isExcessive bool) {
+	elapsedTicks := min(tick-l.updatedTick, liveTimeoutTicks)
+	l.recentEntryCount *= 1 - float64(elapsedTicks)/float64(maxApplyLagTicks)
+	if l.appliedIndex != 0 && appliedIndex > l.appliedIndex {
+		l.recentEntryCount += float64(appliedIndex - l.appliedIndex)
 	}
-	l.targetIndex, l.startTick, l.targetCount = releasedIndex, tick, l.targetCount+1
-}
-
-func (l *applyLag) isExcessive(tick int64) bool {
-	return l.targetCount > 1 && tick-l.startTick > l.minTicks+maxApplyLagTicks
-}
-
-// checkApplyBacklog returns flagApplyBacklog or 0. A follower calls it for each heartbeat.
-func (r *replica) checkApplyBacklog() replicaFlags {
-	if !r.hasOpenMachine() {
-		return 0
+	l.clock, l.updatedTick, l.appliedIndex = l.clock+elapsedTicks, tick, appliedIndex
+	if len(l.samples) == maxLagSampleCount {
+		for index := range maxLagSampleCount / 2 {
+			l.samples[index] = l.samples[2*index]
+		}
+		l.samples = l.samples[:maxLagSampleCount/2]
 	}
-	r.applyLag.update(r.worker.tickCount, r.group.appliedIndex.Load(), r.releasedIndex, r.lastEntry.index)
-	if r.applyLag.isExcessive(r.worker.tickCount) {
+	l.samples = append(l.samples, lagSample{commitIndex, l.clock})
+	reachedCount, lagTicks := len(l.samples), int64(0)
+	if index := slices.IndexFunc(l.samples, func(sample lagSample) bool { return sample.index > appliedIndex }); index >= 0 {
+		reachedCount, lagTicks = index, l.clock-l.samples[index].tick
+	}
+	l.samples = slices.Delete(l.samples, 0, reachedCount)
+	if reachedCount > 0 && (!l.hasMinTicks || lagTicks < l.minTicks) {
+		l.minTicks, l.hasMinTicks = lagTicks, true
+	}
+	allowedTicks := l.minTicks + maxApplyLagTicks
+	if l.clock < l.overloadedUntil {
+		allowedTicks = l.minTicks + maxDeferredApplyTicks
+	}
+	isExcessive = l.hasMinTicks && lagTicks > allowedTicks && float64(commitIndex) > float64(appliedIndex)+l.recentEntryCount
+	if isExcessive {
+		l.overloadedUntil = l.clock + maxApplyLagTicks
+	}
+	return isExcessive
+}
+
+// checkApplyBacklog takes the commit index of each heartbeat, and returns flagApplyBacklog or 0.
+func (r *replica) checkApplyBacklog(commitIndex uint64) replicaFlags {
+	if r.hasOpenMachine() && r.applyLag.recordHeartbeat(r.worker.tickCount, r.group.appliedIndex.Load(), commitIndex) {
 		return flagApplyBacklog
 	}
 	return 0
@@ -59,6 +89,6 @@ func (r *replica) publishApplyBacklog() {
 	r.group.hasQuorumApplyBacklog.Store(isQuorumInTime == 0)
 }
 
-// HasQuorumApplyBacklog reports, on a leader, whether every quorum has a voter that applies entries more than a second late.
+// HasQuorumApplyBacklog reports, on a leader, whether every quorum has a voter that is about a second or more behind with its applies.
 // The machine should then accept no further writes.
 func (g *Group) HasQuorumApplyBacklog() bool { return g.hasQuorumApplyBacklog.Load() }

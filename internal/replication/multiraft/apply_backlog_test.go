@@ -31,21 +31,39 @@ func TestLeaderReportsTheApplyBacklogOfAQuorumOnly(t *testing.T) {
 	require.Equal(t, leader, s.findLeader(0))
 }
 
-func TestApplyLagAfterARestartIsExcessiveOnlyIfItGrows(t *testing.T) {
-	const replayTicks = 5 * ticksPerSecond
+// simulateSlowFollower commits offeredCount entries per heartbeat unless the follower, which applies 10 and starts backlogCount
+// behind, reports a backlog. It returns the number of such reports, their longest series, and the largest backlog in the second half.
+func simulateSlowFollower(backlogCount, offeredCount uint64) (reportCount, maxSeriesCount int, maxBacklogCount uint64) {
+	const heartbeatCount = 1000
 	var lag applyLag
-	isExcessive := func(tick int64, appliedIndex, releasedIndex uint64) bool {
-		lag.update(tick, appliedIndex, releasedIndex, max(releasedIndex, 100))
-		return lag.isExcessive(tick)
+	appliedIndex, commitIndex, seriesCount := uint64(1), 1+backlogCount, 0
+	for heartbeat := range int64(heartbeatCount) {
+		if lag.recordHeartbeat(heartbeat*heartbeatIntervalTicks, appliedIndex, commitIndex) {
+			reportCount, seriesCount = reportCount+1, seriesCount+1
+		} else {
+			commitIndex, seriesCount = commitIndex+offeredCount, 0
+		}
+		appliedIndex = min(appliedIndex+10, commitIndex)
+		if heartbeat > heartbeatCount/2 {
+			maxSeriesCount, maxBacklogCount = max(maxSeriesCount, seriesCount), max(maxBacklogCount, commitIndex-appliedIndex)
+		}
 	}
-	require.False(t, isExcessive(0, 10, 10))
-	require.False(t, isExcessive(replayTicks-1, 99, 200))
-	require.False(t, isExcessive(replayTicks, 100, 200))
-	require.False(t, isExcessive(2*replayTicks, 199, 300))
-	require.True(t, isExcessive(2*replayTicks+maxApplyLagTicks+1, 199, 300))
+	return reportCount, maxSeriesCount, maxBacklogCount
+}
 
-	const currentTick = 3 * replayTicks
-	require.False(t, isExcessive(currentTick, 300, 300))
-	require.False(t, isExcessive(currentTick+1, 300, 400))
-	require.True(t, isExcessive(currentTick+maxApplyLagTicks+3, 399, 400), "the replica has been current")
+func TestApplyBacklogStaysBoundedWithoutLongPauses(t *testing.T) {
+	for _, offeredCount := range []uint64{11, 15, 30} {
+		_, maxSeriesCount, maxBacklogCount := simulateSlowFollower(0, offeredCount)
+		require.LessOrEqual(t, maxBacklogCount, uint64(200), "%d offered", offeredCount)
+		require.LessOrEqual(t, maxSeriesCount, 10, "%d offered", offeredCount)
+	}
+}
+
+func TestApplyBacklogAfterARestartIsReportedOnlyIfItGrows(t *testing.T) {
+	for _, backlogCount := range []uint64{0, 500, 2000} {
+		reportCount, _, _ := simulateSlowFollower(backlogCount, 7)
+		require.Zero(t, reportCount, "a replay of %d entries", backlogCount)
+		reportCount, _, _ = simulateSlowFollower(backlogCount, 20)
+		require.Positive(t, reportCount, "a replay of %d entries", backlogCount)
+	}
 }

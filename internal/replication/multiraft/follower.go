@@ -128,7 +128,7 @@ func (r *replica) handleHeartbeat(from ReplicaID, m *heartbeat) {
 	r.updateConfirmation()
 	r.checkDigest(m.majorityDigest)
 	r.send(from, &heartbeatReply{
-		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags() | r.checkApplyBacklog(),
+		term: r.term, heartbeatSentAt: m.sentAt, sentAt: w.now, flags: r.getFlags() | r.checkApplyBacklog(m.commitIndex),
 		configurationIndex: r.durableConfigurationIndex, digest: r.getDigest(m.auditIndex), wallTime: w.host.getWallTime(),
 		writeRate: r.getOwnWriteRate(),
 	})
