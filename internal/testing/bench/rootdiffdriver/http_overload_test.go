@@ -95,7 +95,7 @@ func (p *httpWritePool) putValue(key string, timeout time.Duration) httpWriteOut
 		return httpUnsent
 	}
 	_ = connection.SetDeadline(deadline) // A closed connection fails the write.
-	_, err := fmt.Fprintf(connection, "PUT /v1/kv/%s HTTP/1.1\r\nHost: node\r\nContent-Length: 250\r\n\r\n%250s", key, key)
+	_, err := fmt.Fprintf(connection, "PUT /v1/kv/%s HTTP/1.1\r\nHost: %s\r\nContent-Length: 250\r\n\r\n%250s", key, p.address, key)
 	var (
 		response *http.Response
 		body     []byte
@@ -209,6 +209,7 @@ func BenchmarkHTTPOverload(b *testing.B) {
 				load.pools = append(load.pools, &httpWritePool{address: node.HTTPAddress})
 			}
 			capacity := load.measureCapacity(b)
+			require.Positive(b, capacity)
 			load.offerRate(b, "before", capacity/3, *overloadDuration/6, timeout)
 			rate := load.offerRate(b, "overload", 3*capacity, *overloadDuration, timeout)
 			load.offerRate(b, "recovery", capacity/3, *overloadDuration/3, timeout)
