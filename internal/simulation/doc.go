@@ -8,8 +8,8 @@
 // workload beside Cluster.InjectFaults or its own faults, and asserts the result. Nodes have the assertions of package
 // invariants and failpoint.SmallLimits.
 //
-// A seed repeats its run as long as the source is unchanged, apart from added prints and sizes that come from the real system,
-// such as that of /metrics. A failed run keeps its node logs, its fault schedule and, with package check, its history.
+// A seed repeats its run as long as the source is unchanged, apart from added prints. A failed run keeps its node logs, its
+// fault schedule and, with package check, its history.
 //
 // Computation takes no virtual time, and sockets have no TCP statistics. So overload, and the uses of those statistics, need
 // real processes. Goroutines switch only where they block or lock a mutex, so data races need the race detector.

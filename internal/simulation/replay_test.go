@@ -9,6 +9,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// A value of the real process would make every run that fetches /metrics a new draw.
+func TestMetricsHaveNoValueOfTheRealProcess(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) {
+		metrics, err := StartCluster(t, Config{}).FetchPath(t.Context(), 0, "/metrics")
+		require.NoError(t, err)
+		require.Empty(t, regexp.MustCompile(`(?m)^(go|process)_.*`).FindString(string(metrics)))
+	})
+}
+
 func TestSeedRepeatsItsRun(t *testing.T) {
 	t.Parallel()
 	getProgress := func(seed uint64) string {

@@ -67,6 +67,12 @@ func RunMain(m *testing.M) {
 	_ = os.RemoveAll(binaryDirectory) // It is empty if nothing was built.
 }
 
+// nodePatches remove the metrics of the real process. Their digits would decide the size of /metrics, and so the schedule.
+var nodePatches = []overlay.Patch{
+	{Path: "internal/node/server/metrics.go", Old: ", collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{})"},
+	{Path: "internal/node/server/metrics.go", Old: `"github.com/prometheus/client_golang/prometheus/collectors"`},
+}
+
 // buildBinary compiles the tests of the working directory with the patched runtime.
 var buildBinary = sync.OnceValues(func() (path string, err error) {
 	packageDirectory, err := os.Getwd()
@@ -82,7 +88,7 @@ var buildBinary = sync.OnceValues(func() (path string, err error) {
 	if *coverDirectoryFlag != "" {
 		arguments = append(arguments, "-coverpkg", "./client/...,./internal/...,./mirror/...,./tree/...")
 	}
-	return path, overlay.RunGo(process.RuntimePatches, "test", append(arguments, packageDirectory)...)
+	return path, overlay.RunGo(slices.Concat(process.RuntimePatches, nodePatches), "test", append(arguments, packageDirectory)...)
 })
 
 // RunTest calls test in virtual time, once per seed. Each run is a parallel subtest in an operating system process of its
