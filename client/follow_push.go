@@ -148,7 +148,8 @@ func (f *follower) joinEarly(shard *followedShard) {
 func (f *follower) deferJoin(shard *followedShard) {
 	if len(f.deferredShards) == 0 {
 		f.cluster.client.refreshTopology()
-		f.runLater(wait.AddJitter(joinRetryDelay+time.Duration(f.cluster.deferredJoinCount.Load())*deferredJoinCost), func() {
+		delay := f.cluster.pushes.processDelay.extendTimeout(joinRetryDelay) + time.Duration(f.cluster.deferredJoinCount.Load())*deferredJoinCost
+		f.runLater(wait.AddJitter(delay), func() {
 			shards := f.deferredShards
 			f.deferredShards = nil
 			f.cluster.deferredJoinCount.Add(-int64(len(shards)))
@@ -182,6 +183,10 @@ func (f *follower) leaveSubscription(shard *followedShard, kind wire.PushKind) {
 		}
 	default:
 		shard.resubscribeAt, shard.joinFailureCount = getMonotonicTime()+wait.AddJitter(resubscribeDelay), 0
+	}
+	// Until a page has read the refused diff, each join would ask for it again. With a quota a join may still succeed sooner than a page.
+	if kind == wire.PushRefused && f.quota == nil {
+		shard.diffBytes = wire.MaxPushBytes
 	}
 	f.setPushState(shard, pushOff)
 }
