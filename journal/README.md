@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Rollback detection](rollback-detection.md): how clients notice that all disks were restored.
 - [Restart replay](restart-replay.md): bounding the work of opening a store.
 - [Restart time](restart-time.md): from a power loss to the latest root.
+- [A restart at peak](restart-storm.md): elections, catch-up and the heap in the first seconds.
 
 ## Clusters and operations
 
@@ -84,6 +85,7 @@ Each entry records one design decision: the problem, the options with their meas
 
 - [Consumer groups](consumer-groups.md): leases, and the meaning of lag.
 - [One follower for all assignments](follower-pause.md): pausing instead of restarting.
+- [Many groups that start together](group-start.md): shared commits and packed heartbeats.
 - [Stored cursors](stored-cursors.md): exclusive leases and fenced sinks.
 - [Expiry and holds](expiry-and-holds.md): expiring history under settings that may be stale.
 - [Slots](slots.md): holds that the cursor names and the shard enforces.

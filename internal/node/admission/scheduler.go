@@ -17,6 +17,11 @@ const (
 	// at most maxReservedShare.
 	minBulkCores                   = 0.5
 	minBulkShare, maxReservedShare = 1.0 / 8, 1.0 / 2
+	// A node that restarts in a busy cluster has its own backlog, of replays, writes and cold trees, just when all consumers are behind.
+	// So its floor starts at minRestartFloorFactor of the usual one, and rises with its uptime until restartRampDuration. Idle cores
+	// end most storms before that.
+	minRestartFloorFactor = 1.0 / 4
+	restartRampDuration   = time.Minute
 	// maxYieldFactor is how many times its duration a step of background work sleeps at most.
 	maxYieldFactor = 3
 )
@@ -70,6 +75,8 @@ type Scheduler struct {
 	coreCount   int
 	reservation atomic.Pointer[reservation]
 	spareCores  spareCoreMeter
+	// restartedAt is nil on a new node.
+	restartedAt atomic.Pointer[time.Time]
 
 	mutex sync.Mutex // Guards pools. It is never held during a task.
 	pools [priorityCount]pool
@@ -93,8 +100,15 @@ func (s *Scheduler) GetCoreLimit(priority Priority) float64 {
 
 func (s *Scheduler) getBulkFloor(now time.Time) float64 {
 	coreCount := float64(s.coreCount)
-	return max(min(minBulkShare*coreCount+s.reservation.Load().getCores(now), maxReservedShare*coreCount), minBulkCores)
+	floor := max(min(minBulkShare*coreCount+s.reservation.Load().getCores(now), maxReservedShare*coreCount), minBulkCores)
+	if restartedAt := s.restartedAt.Load(); restartedAt != nil && s.controller.getBusyShardRate() > 0 {
+		floor *= min(max(float64(now.Sub(*restartedAt))/float64(restartRampDuration), minRestartFloorFactor), 1)
+	}
+	return floor
 }
+
+// RecordRestart tells s that its node has started with the shards of an earlier process.
+func (s *Scheduler) RecordRestart(now time.Time) { s.restartedAt.Store(&now) }
 
 type reservation struct {
 	cores     float64

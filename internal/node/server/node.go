@@ -188,6 +188,9 @@ func (n *node) start(ctx context.Context) (err error) {
 	n.dialOptions = append(slices.Clip(n.dialOptions), n.agent.NewFenceDialOptions()...)
 	hadIdentity := n.agent.HasIdentity()
 	n.gates.isMember.Store(hadIdentity)
+	if hadIdentity {
+		n.scheduler.RecordRestart(time.Now())
+	}
 	// The agent and the listeners start first and stop first.
 	defer n.addCleanup(n.agent.Close)
 	n.listeners, err = startListeners(n)

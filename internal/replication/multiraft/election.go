@@ -32,7 +32,9 @@ func (v electionView) IsLeaderNodeHeard() bool {
 }
 
 func (v electionView) IsImpaired() bool {
-	return !v.r.hasOpenMachine() && v.r.machineState != machineRestarting || v.r.worker.isWithdrawing()
+	// After a restart of all nodes, the first to have read its log would otherwise win the groups whose stores the others have opened.
+	isOpeningLast := len(v.r.getDesiredNodes()) > 0 && !v.r.isPreferredLeader()
+	return !v.r.hasOpenMachine() && (v.r.machineState != machineRestarting || isOpeningLast) || v.r.worker.isWithdrawing()
 }
 
 // listVotersByPreference returns the voters in the order of the desired nodes, then the others.
