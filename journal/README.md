@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Pushed diffs](pushed-diffs.md): serving current consumers without requests.
 - [Pushes that cost per change](fan-out.md): one index of prefixes, heartbeats instead of doorbells, and merging in the client.
 - [Pushes in an overload](push-overload.md): why a stall ended every subscription, and what 30,000 consumers cost.
+- [Bursts and collapses of pushes](push-collapse.md): the memory of pushes, and four feedback loops of spread followers.
 - [A gateway's followers after an outage](gateway-overload.md): why HTTP followers and polls collapsed, and what a followed shard reserves.
 - [30,000 consumers](many-consumers.md): what a snapshot of a few keys costs, and the steady state of a prefix on every shard.
 - [Poll](poll.md): skipping states over gRPC and HTTP.

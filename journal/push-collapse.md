@@ -17,6 +17,8 @@ The followers run at `nice 19`, as if on other machines. Without followers, the 
 The p99 covers the delivery, so its window is longer than without followers. It is 1.4 to 1.9 times the median without followers.
 **At `nice 0` it is 141 to 204 ms, which misses the factor of 2**: the followers' process then takes the nodes' cores.
 
+The tester's script, with 400 followers on cold nodes, had 1,555 MiB and a slowest write of 7,392 ms before, and 614 MiB and 337 ms with the final build. Its control had 495 MiB and 130 ms.
+
 - **Wrong guess: that a refused shard reads pages.** It joined again after a second, while it waited for its page. Joiners trickle in, so each read had fewer than 32, and most bytes still left as pushes, outside the scheduler.
   A feed now remembers the refused generation, and a client without a quota reads a page before its next join.
 - **The first growth of the heap** took 56% of the nodes' CPU in the first 1.5 s of a cold run, in `populateToGoal`. Any load meets it once, so the benchmark now warms the nodes.
@@ -55,13 +57,14 @@ The old build collapsed in two of four runs without a pause of the consumers or 
 | All nodes | First two | About 17,000 of 18,000 | The clients reconnected, and their joins were then refused |
 | All nodes | Before | About 11,900 of 12,000 | Pushes were below 200 a second after 75 s |
 | All nodes | All four | 11,952 of 12,000 | Pushes were back at their rate after about 35 s |
+| All nodes | All four, another seed | 11,800 of 12,000 | The same after about 40 s. Every copy was exact |
 
 These are single runs, and the last two changes were not timed apart.
 
 ## What stands in the way
 
-- **Followers need 35 s and not 10** after a stall of all nodes, on a machine without an idle core. Every pair joins once, since a client resets each silent connection, also if its kernel acknowledges.
-- **No run at this size passes**: apply p99 was 28 to 70 s, before and after. The standing load fills the cores, and the Go scheduler starves some of a process's 2,200 clients. No follower is refused for that.
+- **Followers need 35 to 40 s and not 10** after a stall of all nodes, on a machine without an idle core. Every pair joins once, since a client resets each silent connection, also if its kernel acknowledges.
+- **No run at this size passes**: apply p99 was 28 to 88 s, before and after. The standing load fills the cores, and the Go scheduler starves some of a process's 2,200 clients. No follower is refused for that.
 - The writers are in another process, and the nodes committed their rate in each run that counted it, also before the changes. So the fall to 3,380 writes/s on 32 cores is not explained, and that run was not repeated.
 - With a retention under 1,000 s, a push may be at most 5 s old, so the first loop remains.
 - A joiner whose diff has over 262,144 versions fails the read of all joiners of its shard, which then read a page. The older roots make that likelier on a hot shard.
