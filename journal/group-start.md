@@ -2,7 +2,7 @@
 
 ## Problem
 
-Of 450 groups with stored cursors on 512 shards, 85 were current after 81 s if they started together, and all after 33 s if they started 70 ms apart (overload-3).
+On 512 shards, 450 groups with stored cursors took from 43 s to minutes to be current if they started together, and 33 s if they started 70 ms apart (overload-3).
 An idle member received 48 KB/s (fleet-10).
 
 ## Causes
@@ -36,9 +36,15 @@ One run each on 4 cores of a busy machine, cumulative.
 The first two changes were not timed apart. **The next two have no measured gain**, and only their tests show the bounds that they give.
 At 450 groups the differences are noise: 225 current groups need 3 of these 4 cores, so 340 and 450 exceed the machine in their steady state too.
 
-RESULTS
+With 450 groups on 8 cores, the builds in alternation:
 
-An idle member now receives 1.9 KB/s and sends 8.6, against 48 and 20.
+| Build | All current after, s |
+|---|--:|
+| Before | Over 81, beside another load for 25 s of it; 56; 43 |
+| **After** | 13, 11, 13 |
+| After, started 70 ms apart | 33 |
+
+An idle member now receives 1.9 KB/s and sends 8.6, against 48 and 20. One with its own cursors receives 1.8 KB/s, and still sends 32.
 
 ## Rejected
 
@@ -52,6 +58,6 @@ Neither was built.
 ## What remains
 
 - Beyond the cores that their steady state needs, groups lose their leases and make little progress. A heartbeat costs the coordinator about 1 µs per shard, under one mutex.
-- A fenced member reads a page per doorbell, since pushes lack the reverted keys.
+- A fenced member reads a page per doorbell, since pushes lack the reverted keys. It receives 38 KB/s, against 84 before.
 
 `go test -tags cluster -run '^$' -bench SimultaneousStart ./test/operations` repeats the case.
