@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [Storage costs](storage-costs.md): flushes, back-pressure and the sizing coefficients.
 - [Fewer copies](fewer-copies.md): merge levels, erasure, write-back, and scans after a mass delete.
 - [The disk path](disk-path.md): what the disk sustains, one queue for background I/O, and erasure cycles.
+- [A saturated disk](saturated-disk.md): what the slowest writes wait for, and how flushes and merges yield to the log.
 - [Symbol coding](symbol-coding.md): compressing each value once.
 - [The write-ahead log](write-ahead-log.md): one log for all Raft groups of a node.
 - [Idempotency keys](idempotency-keys.md): keeping them at the full write rate.
