@@ -111,6 +111,7 @@ Each entry records one design decision: the problem, the options with their meas
 ## Overload
 
 - [Admission](admission.md): one signal in place of seven.
+- [Three times the capacity](write-overload.md): unknown outcomes, the followers' backlog, and HTTP callers that time out.
 - [Rate limits of tokens](token-rates.md): the default share of a token at full speed, explicit limits, and how nodes share one.
 - [Load pacing](load-pacing.md): batching by commit latency.
 - [Backlog pacing](backlog-pacing.md): a node that returns under load.

@@ -89,7 +89,7 @@ Beyond that rate the flushes get the disk first. The sustained run did 5–27 me
 
 1. **Three replicas on one disk.** Each of five nodes needs 210 MB/s at 750,000 writes/s, which a disk of its own would take.
 2. **The log is 58% of the bytes per write.** Coding a value once, on the leader, for both the log and the segments would bring its 193 bytes to about 140, and spare two replicas the coding. It needs replicated symbol tables.
-3. **A follower's flushes limit no leader.** In these overloads a node's trees and memtables grew from 1.6 to 2.6 GB before its applies waited.
+3. **A follower's flushes limit no leader.** In these overloads a node's trees and memtables grew from 1.6 to 2.6 GB before its applies waited. Those of a quorum [now do](write-overload.md#the-followers-backlog).
 
 ## A floor for the merge limit
 

@@ -1,9 +1,9 @@
 # K31 (open): overload leaves writes with an unknown outcome
 
 - **Found by:** the project's benchmarks (a model).
-- **Symptom:** A mild overload left 3,822 writes with `outcome_unknown`, beside about 120,000 refusals. With nodes of one core and a deadline of 900 ms, they are 0.4 to 3.6% of the failed writes.
-- **Cause:** A congested client refuses an unsent write 650 ms before its deadline. One that it has sent can take longer, and its outcome is then unknown. The answer is true, and the write applies at most once.
-- **Fix:** Partial: the client [no longer sends](../cost-per-write.md#overload) a write that has expired, or whose remaining time is below the node's latency. Only the node's reply can show that a sent write was not applied, and in an overload that is late too. [Admission](../admission.md) has the margins that were tried.
-- **Latest figures:** One node of one core, one run of 10 s each on a busy machine. Offered 80,000, 160,000 and 320,000 writes/s, it acknowledged 78,000, 74,000 and 51,000/s, and 0, 254 and 33,202 outcomes were unknown, beside 375, 830,000 and 2.7 million refusals.
-  **So a fourfold overload still lowers the throughput.** The workload's gets grow with the offered rate, and nothing refuses them: with their messages they took about a third of the node in the last run. Sending deadlines to the node was not built, since its refusal waits in the same queues.
-- **Test:** `TestOverloadLeavesNoOutcomeUnknown`, an expected failure. It showed in 3 runs of 3 before that.
+- **Symptom:** A mild overload left 3,822 writes with `outcome_unknown`, beside about 120,000 refusals. With nodes of one core and a deadline of 900 ms, they were 0.4 to 3.6% of the failed writes. One such node acknowledged 78,000, 74,000 and 51,000 of 80,000, 160,000 and 320,000 writes/s.
+- **Cause:** The client's queue sent each write at the edge of its deadline, a shard's whole backlog at once, and uncertain retries last. A node's refusals did not count as congestion.
+- **Fix:** Partial: [those four are corrected](../write-overload.md#the-client), which removed nearly all of the Go client's unknown outcomes. Earlier, the client had [stopped sending](../cost-per-write.md#overload) expired writes. Sending deadlines to the node was not built, since its refusal waits in the same queues.
+- **Cost:** While refusals last, a write waits for only a third of its timeout.
+- **Open:** A write that a stalled node answers after its deadline is unknown. Nothing refuses gets. HTTP callers with a short timeout and thousands of connections [make a node collapse](../write-overload.md#http); three remedies failed.
+- **Tests:** `client/write_overload_test.go`; `TestOverloadLeavesNoOutcomeUnknown`, an expected failure on processes; `BenchmarkHTTPOverload`.
