@@ -26,7 +26,8 @@ type KeyVersion struct {
 	// Time is when the root was published, which is in the same second as the write. It is zero for a value that was written
 	// before the retention period, or before the cluster had format version 4.
 	Time time.Time
-	// IsBulk is true if an undo wrote the version, or an import or a prefix deletion that can still be undone.
+	// IsBulk is true if an undo, an import or a prefix deletion wrote the version. If one of the last two began before the
+	// retention period, it is also true for other versions that were written while it ran.
 	IsBulk bool
 }
 

@@ -2,10 +2,13 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fourwinds-freight/rootdiff/internal/testing/knownbug"
 )
 
 func TestFollowThroughAnUnconfirmedNodeAsksOthersForTheVersionBase(t *testing.T) {
@@ -42,6 +45,11 @@ func TestFollowThroughAnUnconfirmedNodeAsksOthersForTheVersionBase(t *testing.T)
 					require.Less(t, startDelay, hedgeDelay)
 				} else {
 					require.Less(t, startDelay, 2*hedgeDelay)
+					var violation error
+					if version < restoredBase {
+						violation = fmt.Errorf("version is %d, expected at least %d", version, uint64(restoredBase))
+					}
+					knownbug.ExpectFailure(t, "vbulk-7", violation)
 				}
 			})
 		})

@@ -10,4 +10,4 @@
   Rejected: the fenced sink's wait, which would stop all follows while the metadata group has no leader; a base in each shard's state and in every page and push, which is exact, but changes the stored format and the hot path.
 - **Second cost:** None through a confirmed node. Otherwise up to five small requests, which concurrent follows share, and on a cut-off node 300 ms before each follow starts.
 - **Limits:** A node that has the restored data, but hears no other within those 300 ms, serves the low base until an answer arrives. A Go client that is older than the restore asks only for a fenced sink, or at its next refresh.
-- **Tests:** `TestFollowWaitsForTheCurrentVersionBase`, `TestFollowThroughAnUnconfirmedNodeAsksOthersForTheVersionBase`.
+- **Tests:** `TestFollowWaitsForTheCurrentVersionBase`, `TestFollowThroughAnUnconfirmedNodeAsksOthersForTheVersionBase`. The latter's case "cut off" is the expected failure of the first limit.

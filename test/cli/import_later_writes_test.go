@@ -24,16 +24,3 @@ func TestContinuedImportKeepsOrdinaryDeletesAndRestoredValues(t *testing.T) {
 		require.Equal(t, bulkKeyCount-1, s.countKeys(""))
 	}
 }
-
-func TestRefusedRepetitionOfAPipeSetsNoRecordBack(t *testing.T) {
-	source := newBulkShell(t).withEmptyCluster(2)
-	target := source.withEmptyCluster(2)
-	source.runCommand("import", "bulk.csv")
-	snapshots := source.readFollowOutput(2)
-	target.withStdin(snapshots).runCommand("import")
-	target.runCommand("put", "bulk/000", "updated")
-	target.runCommand("put", "added", "1")
-	expected := target.listRoots()
-	target.withStdin(snapshots).expectError(exitUsage, "the cluster has 1 keys that belong to the snapshot", "import")
-	require.Equal(t, expected, target.listRoots())
-}

@@ -744,7 +744,7 @@ type PastVersion struct {
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// 0 if it is unknown.
 	UnixMs int64 `protobuf:"varint,7,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	// True if a step of an operation wrote the version.
+	// True if a step of an operation may have written the version.
 	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

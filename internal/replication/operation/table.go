@@ -149,13 +149,17 @@ func (t *Table) GetStatus(id ID) Status {
 	return Status{FenceIndex: t.fenceIndex}
 }
 
-// FindSteps reports for each of generations, which are in ascending order, whether its root is a step in the spans of a record.
-func (t *Table) FindSteps(generations []uint64) []bool {
+// FindSteps reports for each of generations, which are in ascending order and were published at stampsMs, whether its root may be
+// a step. For a record that has dropped its spans, that is every root between its origin and its last command.
+func (t *Table) FindSteps(generations, stampsMs []uint64) []bool {
 	isStep := make([]bool, len(generations))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, current := range t.records {
 		index, _ := slices.BinarySearch(generations, current.origin.Generation+1)
+		for ; current.history == irrevertible && !current.IsUndo && index < len(generations) && stampsMs[index] <= current.usedMs; index++ {
+			isStep[index] = true
+		}
 		for ; index < len(generations) && generations[index] <= current.spans.latest.last; index++ {
 			isStep[index] = isStep[index] || current.spans.contains(generations[index])
 		}

@@ -136,7 +136,7 @@ func (r *Replica) GetAt(ctx context.Context, key []byte, root wire.Root) (value 
 type KeyVersion struct {
 	history.KeyChange
 	TimeMs uint64
-	// IsBulk is true if a recorded step of an operation wrote the version.
+	// IsBulk is true if a step of a recorded operation may have written the version.
 	IsBulk bool
 }
 
@@ -151,11 +151,11 @@ func (r *Replica) ListVersions(ctx context.Context, key []byte, after *wire.Root
 	defer r.manager.pastReadPermits.Release(1)
 	changes, next, err := r.store.ReadKeyChanges(history.KeyChangesRequest{Key: key, After: after, MaxVersions: maxPageVersionCount, MaxBytes: wire.MaxStepBytes})
 	applied := r.appliedTime.Load()
-	generations := make([]uint64, len(changes))
+	generations, stampsMs := make([]uint64, len(changes)), make([]uint64, len(changes))
 	for index := range changes {
-		generations[index] = changes[index].Root.Generation
+		generations[index], stampsMs[index] = changes[index].Root.Generation, changes[index].StampMs
 	}
-	isStep := r.operations.FindSteps(generations)
+	isStep := r.operations.FindSteps(generations, stampsMs)
 	for index, change := range changes {
 		// A version without a stamp may be older than its root.
 		versions = append(versions, KeyVersion{change, applied.getTimeMs(change.StampMs), isStep[index] && change.StampMs != 0})

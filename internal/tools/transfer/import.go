@@ -43,8 +43,6 @@ type ImportOptions struct {
 	firstImportedLine int64
 	// repeatedLines, unless nil, has by key hash the lines before StartLine to write again. The others are not checked.
 	repeatedLines map[uint64]int64
-	// checkedLine is the line up to which the snapshots are known to lack no key of the cluster.
-	checkedLine int64
 }
 
 func (o *ImportOptions) reportNotice(format string, arguments ...any) {
@@ -108,15 +106,6 @@ func Import(parent context.Context, store *client.Client, run *client.OperationR
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)
-	if options.IsStream && !options.IfAbsent {
-		pipe := newRecordedPipe(ctx, input)
-		defer pipe.closeFile()
-		var refusal error
-		options.checkedLine, refusal = checkLeadingSnapshots(ctx, newTargetKeys(store, func(string, ...any) {}), pipe, options.Options)
-		if input, err = pipe.endRecording(); refusal != nil || err != nil {
-			return result, cmp.Or(refusal, err)
-		}
-	}
 	issued := make(chan *writeGroup, maxQueuedGroups)
 	var collector sync.WaitGroup
 	collector.Go(func() {

@@ -41,11 +41,7 @@ type changeStream struct {
 // It sees every line, also those before ImportOptions.StartLine.
 type changeChecker struct {
 	// target is nil if snapshots are not compared with the cluster.
-	target keyReader
-	// hasUncomparedSnapshot is true if target has not known the keys of a snapshot.
-	hasUncomparedSnapshot bool
-	// checkedLine is ImportOptions.checkedLine.
-	checkedLine int64
+	target *targetKeys
 	// streamsByShard has each shard's streams in descending order of cursorLine.
 	streamsByShard  map[uint32][]*changeStream
 	highestVersions map[uint32]uint64
@@ -53,10 +49,6 @@ type changeChecker struct {
 	batchHashes []uint64
 	// openDiffLine is the last change line of diff that no cursor line has followed, or 0.
 	openDiffLine int64
-}
-
-func newChangeChecker() changeChecker {
-	return changeChecker{streamsByShard: map[uint32][]*changeStream{}, highestVersions: map[uint32]uint64{}}
 }
 
 func (c *changeChecker) checkEntry(ctx context.Context, entry *recordfile.Entry) error {
@@ -118,11 +110,10 @@ func (c *changeChecker) checkCursorLine(ctx context.Context, entry *recordfile.E
 	streams = slices.Insert(streams, 0, stream)
 	c.streamsByShard[cursor.Shard] = streams
 	stream.cursor, stream.cursorLine, stream.isDiff, stream.isDiffOpen = cursor, entry.Line, isDiff, isDiff && !line.IsDone
-	if line.BeginsSnapshot && c.target != nil && entry.Line > c.checkedLine {
+	if line.BeginsSnapshot && c.target != nil {
 		if stream.surplus, err = c.target.readKeys(ctx, &cursor, line.ShardCount); err != nil {
 			return err
 		}
-		c.hasUncomparedSnapshot = c.hasUncomparedSnapshot || stream.surplus == nil
 	}
 	for _, stream := range streams {
 		stream.removeFromSurplus(c.batchHashes)
@@ -256,9 +247,9 @@ func ReadWrites(ctx context.Context, store *client.Client, input io.Reader, opti
 // readWrites is ReadWrites for a handle that calls skipped.
 func readWrites(ctx context.Context, store *client.Client, input io.Reader, options *ImportOptions, skipped *skipChecker,
 	handle func([]recordfile.Entry) error) error {
-	checker := newChangeChecker()
+	checker := changeChecker{streamsByShard: map[uint32][]*changeStream{}, highestVersions: map[uint32]uint64{}}
 	if store != nil && !options.IfAbsent {
-		checker.target, checker.checkedLine = newTargetKeys(store, options.reportNotice), options.checkedLine
+		checker.target = &targetKeys{store: store, onNotice: options.reportNotice, scans: map[string]map[uint32][]uint64{}}
 	}
 	checkPendingRefusal := func() error {
 		if !options.IsStream {

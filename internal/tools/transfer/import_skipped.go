@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fourwinds-freight/rootdiff/client"
@@ -64,6 +65,8 @@ type skipChecker struct {
 	// deferredEntries are those from StartLine on, while missingLines is not empty.
 	deferredEntries []recordfile.Entry
 	deferredBytes   int
+	// untracedCount counts the absent keys without a retained version, which judgeMismatches has not reported yet.
+	untracedCount atomic.Int64
 }
 
 func newSkipChecker(store *client.Client, options *ImportOptions) *skipChecker {
@@ -192,6 +195,9 @@ func (c *skipChecker) judgeMismatches(ctx context.Context) error {
 			}
 		}
 	}
+	if count := c.untracedCount.Swap(0); count > 0 {
+		c.options.reportNotice("%d keys of the skipped lines are absent, and stay so: they were never imported, or deleted before the retention period", count)
+	}
 	clear(c.mismatches)
 	c.mismatchBytes = 0
 	return nil
@@ -230,7 +236,11 @@ func (c *skipChecker) isEffectMissing(ctx context.Context, line mismatch, recove
 	switch {
 	case effectIndex < 0:
 		// Without a recovery, a line that has left no trace is one that the user's --start-line excludes.
-		return recoveryGeneration > 0 || c.options.firstImportedLine > 0 && line.line >= c.options.firstImportedLine, nil
+		isMissing := recoveryGeneration > 0 || c.options.firstImportedLine > 0 && line.line >= c.options.firstImportedLine
+		if !isMissing && index == 0 {
+			c.untracedCount.Add(1)
+		}
+		return isMissing, nil
 	case current == line.expected || !isBulk:
 		return false, nil
 	}

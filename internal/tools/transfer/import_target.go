@@ -38,33 +38,13 @@ func (s *keySet) removeAll(hashes []uint64) int {
 	return s.remainingCount
 }
 
-// keyReader reads the keys of the importing cluster that a snapshot of the source replaces.
-type keyReader interface {
-	hasKey(ctx context.Context, prefixes [][]byte) (bool, error)
-	readKeys(ctx context.Context, cursor *client.CursorInfo, sourceShardCount uint32) (*keySet, error)
-}
-
-// targetKeys is the keyReader of store.
+// targetKeys reads the keys of the importing cluster that a snapshot of the source replaces.
 type targetKeys struct {
 	store      *client.Client
 	onNotice   func(format string, arguments ...any)
 	noticeOnce sync.Once
 	// scans has the key hashes by the source's shard, for each filter and source shard count that differs from the cluster's.
 	scans map[string]map[uint32][]uint64
-}
-
-func newTargetKeys(store *client.Client, onNotice func(format string, arguments ...any)) *targetKeys {
-	return &targetKeys{store: store, onNotice: onNotice, scans: map[string]map[uint32][]uint64{}}
-}
-
-// hasKey reports whether the cluster has a key with one of prefixes.
-func (t *targetKeys) hasKey(ctx context.Context, prefixes [][]byte) (bool, error) {
-	for _, prefix := range prefixes {
-		for _, err := range t.store.Scan(ctx, client.ScanOptions{Prefix: prefix, Limit: 1, KeysOnly: true}) {
-			return err == nil, err
-		}
-	}
-	return false, nil
 }
 
 // readKeys returns the keys under the filter of cursor that belong to its shard among sourceShardCount. It returns nil
