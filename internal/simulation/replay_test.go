@@ -3,11 +3,19 @@
 package simulation
 
 import (
+	"hash/maphash"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+var packageSeeds = [...]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// The hash seed of the block cache, for example, decides which reads reach the disk.
+func TestSeedOfAPackageDoesNotDependOnEarlierDraws(t *testing.T) {
+	RunTest(t, Options{}, func(t *testing.T) { require.Equal(t, packageSeeds[0], packageSeeds[1]) })
+}
 
 // A value of the real process would make every run that fetches /metrics a new draw.
 func TestMetricsHaveNoValueOfTheRealProcess(t *testing.T) {

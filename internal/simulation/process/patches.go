@@ -69,6 +69,8 @@ var RuntimePatches = []overlay.Patch{
 
 	// The seed decides every random draw. Real time, the addresses of channels and the garbage collector decide nothing.
 	insertAfter("runtime/rand.go", "func rand() uint64 {", "if getg().bubble != nil { return drawSimulatedRandom() }"),
+	// The number of draws during the initialization varies, and packages draw the seeds of their maps and hashes then.
+	insertAfter("runtime/rand.go", "func rand() uint64 {", "if !simulation.isInitialized { return 0x9e3779b97f4a7c15 }"),
 	replaceText("runtime/rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"),
 	replaceText("runtime/select.go", "cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"),
 	replaceText("runtime/time.go", "t.rand = cheaprand()", "t.rand = rand32()"),
