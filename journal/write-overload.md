@@ -32,12 +32,16 @@ The capacity was about 65,000 writes/s: at that rate nothing failed and the appl
 |---|--:|--:|--:|--:|--:|
 | 150,000/s for 30 s | 0.9 s | 55,305 | 78,622 | 7,352 | 0 |
 | | 5 s | 69,772 | 59,770 | 17,138 | 85 |
+| 200,000/s for 8 s | 0.9 s | 28,418; 43,451 | 30,425; 63,213 | 8,742; 6,527 | 5,542; 3,023 |
+| | 5 s | 77,773; 54,615 | 59,510; 42,271 | 11,318; 10,906 | 0; 1,128 |
+
+In the short run with 5,542, the load also failed to send 99,374 writes in time. The unknown writes of the short runs were not examined.
 
 From 7 s after the end of the long overloads, the write p99 of each 5 s was 54 to 213 ms, against 130 before them, and 82 to 160 in the old build. With 5 s the median write of the overload took 1.6 s instead of 2.9.
 All four runs failed the bound on the apply p99 from 2 s after the end. In the one that was examined, only the sinks missed it, which apply 10,000 changes a second and needed 12 s.
 
 **Costs.** While refusals last, a write waits for a third of its timeout, where it waited for over four fifths. A shard that a rate limit holds back now fails its writes 0.9 s before a timeout of 5 s.
-Smaller turns give the node smaller entries, which may be part of the lower throughput at 5 s.
+**With 5 s the throughput was 14 to 23% lower in all three pairs.** The likely cause, which was not isolated, is that shorter queues and turns give the node smaller entries. `turnsPerWindow` is the first value to vary.
 
 **Rejected on paper.** Always refusing after a third of the timeout would fail a burst that drains in 3 s, and bulk loads with a full buffer. Refusing gets in proportion would make a gateway's reads wait for another user's bulk load.
 Gets took 7 to 8% of three nodes in an overload, and about 17% of a single one. Nothing refuses them.
