@@ -57,3 +57,41 @@ The inferred cause is that the Go runtime unwinds stacks while their threads run
 One failure is unexplained. `TestConcurrentRangeReadsWaitForEachOther` failed once in 9 runs of its package, with one thread per process and three runnable threads per core: the node closed prompt HTTP connections as stalled.
 It did not recur in 40 runs with pauses, 48 on starved cores, 48 bursts beside a paused node, or with clients that paused before, within or after their request.
 The budget measures a transfer until its goroutine runs again, so the node may have counted its own scheduling delay as the client's.
+
+## Finding the rare ones by volume
+
+CI then refused a submission for `TestOnlyTheLogAndExpiryUseTheReserve`, which fails about once in 100 runs and needs no pause. The sweep above had 13 to 15 runs per test, which cannot find that.
+
+So each test binary was built once, and each test was repeated in its own process with an equal share of CPU time, and more for new tests. Quick tests got over 1,000 runs in each of three builds:
+
+| Build | Purpose |
+|---|---|
+| Ordinary, mostly with `GOMAXPROCS=32` | CI's `test` step |
+| `-race -tags invariants` | CI's `race` step. It costs the most per run, and found nothing that the others missed |
+| An overlay of the Go runtime | The scheduler is randomized as under the race detector. Goroutines yield before 1 in 4 to 64 mutex and channel operations. A quarter of the durations from `rand.N` lie within 1% of a bound |
+
+The overlay produces only schedules and draws that are possible anyway. It raised the reserve test's rate from 1% to 9%, and that of the progress test below from 0.6% to 4%.
+
+| Test | Cause |
+|---|---|
+| `TestOnlyTheLogAndExpiryUseTheReserve` | [reserve-2](bugs/reserve-2-waiter-takes-released-space.md) |
+| `TestQuietNodeAddsNoDelayAndWithholdsOnlyProgress` | [progress-1](bugs/progress-1-first-progress-is-late.md) |
+| `TestCutOffWatcherOfLargeClusterDialsAtABoundedRate`, only with the overlay | [dial-1](bugs/dial-1-unreachable-connection-stays-open.md) |
+
+All three were bugs of the product, and no assertion changed.
+
+### A seed did not always repeat its simulation
+
+A passed simulation predicts CI's result only if the seed decides the whole run. Running each test twice, and comparing the counts of goroutine switches, showed two leaks.
+
+| Leak | How it showed | Fix |
+|---|---|---|
+| `/metrics` had the real process's memory and CPU time, whose digits decide the response's size. The checker's bit rot fetches it too | 2 of the 6 runs that fetch it differed from their repetition | The simulation's build omits those collectors: `TestMetricsHaveNoValueOfTheRealProcess` |
+| The block cache's hash seed is drawn when its package is initialized, outside the seeded scheduler. It decides which reads reach the disk | One test had two schedules. A trace of the switches diverged among disk reads, and the printed hash seed had one value for each schedule, in 5 and 19 of 24 runs. Why the earlier draws vary was not traced | Every draw during the initialization is one constant: 20 equal runs, and `TestSeedOfAPackageDoesNotDependOnEarlierDraws` |
+
+### What was not explained or fixed
+
+On six saturated cores, four tests of real processes failed by timeouts: `TestProceduresUnderLoad` with 65 stalls of the host, `TestScenarioEndlessRebuild`, whose leadership did not return, `TestReadsOfTheLargestValuesStayWithinTheMemoryLimit`, and on a third of a core `TestConcurrentRangeReadsWaitForEachOther`.
+They need the cores that CI gives them, so such a sweep says little about them.
+
+The eviction in that last test did not recur in those 15 runs, nor in 48 bursts of HTTP requests with one thread on a shared core. The guess about the scheduling delay is unconfirmed, so the budget is unchanged.
