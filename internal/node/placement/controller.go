@@ -244,8 +244,7 @@ func (l *leader) planRound(d *draft, moves *moveMonitor, now time.Time) {
 	if len(d.Shards) == 0 {
 		// The metadata group grows first, so that no shard takes writes in a cluster that depends on the founder's disk.
 		nodes := selectInitialNodes(d.ClusterState, cluster.Nodes)
-		actualCount, expectedCount := countInitialVoters(d.ClusterState, observations[multiraft.MetadataGroup])
-		if nodes != nil && actualCount >= min(expectedCount, minRedundantVoterCount) {
+		if nodes != nil && hasInitialRedundancy(d.ClusterState, observations[multiraft.MetadataGroup]) {
 			d.placeShards(nodes)
 			l.agent.config.Logger.Info("placed the shards", "shard_count", len(d.Shards), "node_count", len(cluster.Nodes))
 		} else if nodes == nil && len(listHosts(d.Metadata)) == 1 {

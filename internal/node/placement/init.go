@@ -241,6 +241,13 @@ func countInitialVoters(state *peerpb.ClusterState, observed groupObservation) (
 		min(planner.CountMetadataVoters(min(countActiveNodes(state), int(state.InitialNodeCount))), limitMetadataVoters(state))
 }
 
+// hasInitialRedundancy reports whether the metadata group has the voters that must precede the shards. They need not all be
+// current, since a quorum of them commits the shard map.
+func hasInitialRedundancy(state *peerpb.ClusterState, observed groupObservation) bool {
+	_, expectedCount := countInitialVoters(state, observed)
+	return observed.countVoters() >= min(expectedCount, minRedundantVoterCount)
+}
+
 // selectInitialNodes returns copies of the nodes that get the shards, or nil until enough nodes are live.
 func selectInitialNodes(state *peerpb.ClusterState, nodes []planner.Node) []planner.Node {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node planner.Node) bool { return node.Health != planner.Live || node.IsDraining })
