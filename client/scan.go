@@ -11,6 +11,7 @@ import (
 	"github.com/fourwinds-freight/rootdiff/internal/base/failpoint"
 	"github.com/fourwinds-freight/rootdiff/internal/base/prefetch"
 	"github.com/fourwinds-freight/rootdiff/internal/base/recycle"
+	"github.com/fourwinds-freight/rootdiff/internal/protocol/rpc"
 	"github.com/fourwinds-freight/rootdiff/internal/protocol/wire"
 )
 
@@ -80,7 +81,7 @@ func (c *Client) scan(ctx context.Context, options ScanOptions, yield func(Recor
 	if pageChanges > maxLimitedPageChanges {
 		pageChanges = 0
 	}
-	s := &scanState{ctx: ctx, options: &options, shardCount: len(readers), bufferBytes: scanBufferBytes, pageChanges: uint32(pageChanges)}
+	s := &scanState{ctx: ctx, options: &options, shardCount: len(readers), bufferBytes: rpc.GetScanBufferBytes(ctx, scanBufferBytes), pageChanges: uint32(pageChanges)}
 	scanners := make([]shardScanner, len(readers))
 	for index := range scanners {
 		scanner := &scanners[index]

@@ -30,7 +30,7 @@ The heap profile also showed about 850 bytes per pair, of which 384 were reserve
 | Option | Verdict |
 |---|---|
 | Shedding streams from an overloaded node | Not built. Each would cost 512 pages elsewhere, which is the work that overloads |
-| Evicting a poll's session only when a new follow needs its memory | Not built. Consumers behind a round-robin proxy abandon a session with every poll, and those would fill the node for a minute |
+| Evicting a poll's session only when a new follow needs its memory | Built for the eviction delay only, in [tgateway-1](bugs/tgateway-1-abandoned-poll-sessions-cause-refusals.md). Consumers behind a round-robin proxy abandon a session with every poll, and those would otherwise stay for a minute |
 | A separate budget for the followers' state | Not built. The node's other budgets already take 95% of its limit |
 | One subscription per shard for all followers of a gateway | Not built. It would remove the cost per pair, but needs a second fan-out, with its own joins and confirmations |
 

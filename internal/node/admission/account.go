@@ -21,8 +21,8 @@ type Account struct {
 	connection    net.Conn // Used only by the budget's checks.
 
 	// The remaining fields are guarded by Budget.mutex.
-	// reservedBytes includes residentBytes and guaranteedBytes.
-	reservedBytes, residentBytes, guaranteedBytes int
+	// reservedBytes includes residentBytes, guaranteedBytes and overdraftBytes.
+	reservedBytes, residentBytes, guaranteedBytes, overdraftBytes int
 	// followerBytes is the part of residentBytes that ReserveFollowerState has reserved.
 	followerBytes, rangeRequestBytes int
 	isClosed                         bool
@@ -66,6 +66,7 @@ func (a *Account) addReservedBytes(deltaBytes int) {
 	}
 	a.reservedBytes += deltaBytes
 	a.addGuaranteedBytes(max(min(deltaBytes, 0), -a.guaranteedBytes))
+	a.addOverdraftBytes(min(max(a.reservedBytes-a.residentBytes, 0)-a.overdraftBytes, 0))
 	invariants.Assertf(a.reservedBytes >= 0, "an account's reserved bytes are %d", a.reservedBytes)
 	a.budget.addUsedBytes(int64(deltaBytes))
 }
@@ -73,6 +74,18 @@ func (a *Account) addReservedBytes(deltaBytes int) {
 func (a *Account) addGuaranteedBytes(deltaBytes int) {
 	a.guaranteedBytes += deltaBytes
 	a.budget.guaranteedBytes += int64(deltaBytes)
+}
+
+func (a *Account) addOverdraftBytes(deltaBytes int) {
+	a.overdraftBytes += deltaBytes
+	a.budget.overdraftBytes += int64(deltaBytes)
+}
+
+// recordOverdraft precedes the grant of a reservation of byteCount bytes.
+func (a *Account) recordOverdraft(byteCount int) {
+	if !a.isClosed {
+		a.addOverdraftBytes(byteCount - int(a.budget.getCountedBytes(byteCount)))
+	}
 }
 
 func (a *Account) newWaiter(priority Priority, byteCount int) waiter {
@@ -84,6 +97,7 @@ func (a *Account) tryReserve(priority Priority, byteCount int) bool {
 	if !a.isClosed && (!b.hasRoom(priority, byteCount) || len(b.waiters) > 0 && b.waiters[0].precedes(&candidate)) {
 		return false
 	}
+	a.recordOverdraft(byteCount)
 	a.addReservedBytes(byteCount)
 	return true
 }
@@ -282,6 +296,7 @@ func (a *Account) GrowPage(byteCount int) bool {
 	if !a.budget.hasRoom(GetPriority(byteCount), byteCount) {
 		return false
 	}
+	a.recordOverdraft(byteCount)
 	a.addReservedBytes(byteCount)
 	return true
 }

@@ -79,6 +79,8 @@ type Budget struct {
 	// residentBytes is the part of stats.UsedBytes that ReserveResident and ReserveFollowerState have reserved, and followerBytes
 	// the part of that for the latter.
 	residentBytes, followerBytes int64
+	// overdraftBytes is the part of stats.UsedBytes by which reservations exceed what hasRoom has counted.
+	overdraftBytes int64
 	// rangeRequests is what AdmitRangeRequest has counted. It is not part of stats.UsedBytes.
 	rangeRequests share
 	// undecodedBytes is the part of stats.UsedBytes that the waiters of rangeRequests hold.
@@ -117,6 +119,21 @@ func (b *Budget) Stats() BudgetStats {
 
 // GetLimitBytes returns the size of the budget.
 func (b *Budget) GetLimitBytes() int64 { return b.config.LimitBytes }
+
+// GetResidentBytes returns what the open streams keep while they are idle.
+func (b *Budget) GetResidentBytes() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.residentBytes
+}
+
+// GetMaxBulkBytes returns the largest Bulk reservation that leaves room for others beside the resident bytes.
+// A request that can choose its size reserves at most that.
+func (b *Budget) GetMaxBulkBytes() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return int(b.computeMaxBulkBytes())
+}
 
 // GetRequestBytes returns the reservation of a request that keeps encodedBytes, and to which decoding adds decodedBytes.
 // That estimate raises it to at most a quarter of the budget, as in hasRoom, so that it never excludes a sole request.
@@ -176,11 +193,23 @@ func (h *waiterHeap) Pop() any {
 	return last
 }
 
-// hasRoom counts a reservation as at most a quarter of the budget, and two thirds of what the resident bytes leave
-// to Bulk, since a larger one might never fit. It requires b.mutex, as do the functions below.
+// computeMaxBulkBytes requires b.mutex, as do the functions below.
+func (b *Budget) computeMaxBulkBytes() int64 {
+	return (b.getCeilingBytes(Bulk) - b.residentBytes) * 2 / 3
+}
+
+// getCountedBytes caps the size on which a reservation is admitted, since a larger one might never fit. The rest is an overdraft.
+func (b *Budget) getCountedBytes(byteCount int) int64 {
+	return min(int64(byteCount), b.config.LimitBytes/4, b.computeMaxBulkBytes())
+}
+
+// hasRoom counts overdrafts only against Bulk and against further overdrafts, so they never take the share of small requests and live pages.
 func (b *Budget) hasRoom(priority Priority, byteCount int) bool {
-	countedBytes := min(int64(byteCount), b.config.LimitBytes/4, (b.getCeilingBytes(Bulk)-b.residentBytes)*2/3)
-	return b.stats.UsedBytes+countedBytes <= b.getCeilingBytes(priority)
+	usedBytes, countedBytes := b.stats.UsedBytes, b.getCountedBytes(byteCount)
+	if priority != Bulk && countedBytes == int64(byteCount) {
+		usedBytes -= b.overdraftBytes
+	}
+	return usedBytes+countedBytes <= b.getCeilingBytes(priority)
 }
 
 func (b *Budget) addWaiter(w *waiter) {
@@ -202,6 +231,7 @@ func (b *Budget) addUsedBytes(deltaBytes int64) {
 	for len(b.waiters) > 0 && b.hasRoom(b.waiters[0].priority, b.waiters[0].byteCount) {
 		granted := b.waiters[0]
 		b.removeWaiter(granted)
+		granted.account.recordOverdraft(granted.byteCount)
 		granted.account.reservedBytes += granted.byteCount
 		b.stats.UsedBytes += int64(granted.byteCount)
 		wait.Notify(granted.wake)

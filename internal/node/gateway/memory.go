@@ -30,7 +30,7 @@ const (
 	longDiffBytes = wire.RangeBytes + wire.MaxPageBytes
 	// oneShardScanBytes adds the chunks that are being encoded, and the page that they refer to.
 	oneShardScanBytes = 2 * longDiffBytes
-	// allShardScanBytes covers two pages of every shard.
+	// allShardScanBytes covers two pages of every shard. The pages are smaller if the budget has less room.
 	allShardScanBytes = 32 << 20
 	// countBytes covers the readers of all shards, and the outlines of those that are being counted.
 	countBytes = 2 << 20
@@ -150,6 +150,9 @@ func (g *Gateway) reserveFollow(ctx context.Context, account *admission.Account,
 	shards, err := g.selectShards(ctx, selection)
 	if err != nil {
 		return 0, err
+	}
+	for _, evicted := range g.parkedPolls.endEvictionDelays(g.budget.GetResidentBytes(), g.budget.GetLimitBytes()) {
+		<-evicted.ended
 	}
 	prefixBytes := keyspace.SumPrefixBytes(selection.Prefixes)
 	filterBytes := min(prefixBytes+len(selection.Prefixes), wire.MaxCursorFilterBytes)

@@ -160,9 +160,11 @@ func (g *Gateway) countRecords(ctx context.Context, account *admission.Account, 
 }
 
 func (g *Gateway) scanRecords(ctx context.Context, account *admission.Account, request *rootdiffv1.ScanRequest, encoder bulkencode.RecordEncoder) (recordCount uint64, err error) {
-	byteCount := allShardScanBytes
+	byteCount := min(allShardScanBytes, g.budget.GetMaxBulkBytes())
 	if _, isOneShard := keyspace.LocatePrefix(request.Prefix, 1); isOneShard {
 		byteCount = oneShardScanBytes
+	} else {
+		ctx = rpc.WithScanBufferBytes(ctx, byteCount/2)
 	}
 	options, err := g.admitScan(ctx, account, request, byteCount)
 	if err != nil {

@@ -24,21 +24,26 @@ const (
 //
 // The oldest cache is evicted first. It is the whole session, or only the pages of a member's. No membership is evicted.
 // A session counts as a cache only after its eviction delay. In an overload most consumers are between two polls, and would
-// otherwise evict each other's sessions faster than those can start. Its memory is reserved in either case.
+// otherwise evict each other's sessions faster than those can start. Its memory is reserved in either case, so a new
+// follow ends the delays if the budget is nearly full.
 type parkedSessions struct {
 	mutex sync.Mutex
 	byKey map[pollKey][]*pollSession
 	// byAge has the *pollSession that have a cache, which take sizeBytes.
 	byAge                      list.List
 	sizeBytes, membershipBytes int64
+	// delayed has the *pollSession whose eviction delay has not ended, oldest first.
+	delayed list.List
 }
 
 // parkedEntry is the part of a pollSession that parkedSessions.mutex guards.
 type parkedEntry struct {
 	key          pollKey
 	continuation string
-	// element is nil unless the session is in byAge, and expiry unless it is parked. evictionTimer may be nil.
-	element                     *list.Element
+	// wasContinued is true once a second poll has taken the session.
+	wasContinued bool
+	// element is nil unless the session is in byAge, delayedElement unless it is in delayed, and expiry unless it is parked. evictionTimer may be nil.
+	element, delayedElement     *list.Element
 	expiry, evictionTimer       *time.Timer
 	cacheBytes, membershipBytes int64
 }
@@ -57,7 +62,7 @@ func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation s
 			p.removeSession(s).cancel()
 		}
 	})
-	s.parkedEntry = parkedEntry{key: key, continuation: continuation, expiry: expiry}
+	s.parkedEntry = parkedEntry{key: key, continuation: continuation, wasContinued: s.wasContinued, expiry: expiry}
 	_, s.membershipBytes = s.getParkedBytes()
 	p.byKey[key], p.membershipBytes = append(p.byKey[key], s), p.membershipBytes+s.membershipBytes
 	delay := s.getEvictionDelay()
@@ -65,30 +70,56 @@ func (p *parkedSessions) parkSession(s *pollSession, key pollKey, continuation s
 		p.addCache(s, budgetBytes)
 		return
 	}
+	s.delayedElement = p.delayed.PushBack(s)
 	s.evictionTimer = time.AfterFunc(delay, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if s.expiry == expiry {
+		if s.expiry == expiry && s.delayedElement != nil {
 			p.addCache(s, budgetBytes)
 		}
 	})
 }
 
-// addCache makes s evictable. It requires the mutex, as do evictCache, removeCache and removeSession.
-func (p *parkedSessions) addCache(s *pollSession, budgetBytes int64) {
+// endEvictionDelays makes the oldest sessions evictable while residentBytes exceed half of the budget, and returns those that it has cancelled.
+// A session that was continued is probably not abandoned, so it keeps its delay up to 11/16, which is just below the limit for new follows.
+func (p *parkedSessions) endEvictionDelays(residentBytes, budgetBytes int64) (cancelled []*pollSession) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for element := p.delayed.Front(); element != nil && residentBytes > budgetBytes/2; {
+		s := element.Value.(*pollSession)
+		if element = element.Next(); s.wasContinued && residentBytes <= budgetBytes/16*11 {
+			continue
+		}
+		for _, evicted := range p.addCache(s, budgetBytes) {
+			cancelled, residentBytes = append(cancelled, evicted), residentBytes-evicted.getStateBytes()
+		}
+	}
+	return cancelled
+}
+
+// addCache makes s evictable, and returns the sessions that it has cancelled. It requires the mutex, as do the next three functions.
+func (p *parkedSessions) addCache(s *pollSession, budgetBytes int64) (cancelled []*pollSession) {
+	p.removeDelay(s)
 	s.cacheBytes, _ = s.getParkedBytes()
 	s.element, p.sizeBytes = p.byAge.PushBack(s), p.sizeBytes+s.cacheBytes
 	for p.sizeBytes > budgetBytes/parkedBudgetDivisor && p.byAge.Len() > 1 {
-		p.evictCache(p.byAge.Front().Value.(*pollSession))
+		oldest := p.byAge.Front().Value.(*pollSession)
+		if oldest.request.Group == "" {
+			p.removeSession(oldest).cancel()
+			cancelled = append(cancelled, oldest)
+		} else {
+			p.removeCache(oldest)
+			oldest.dropPages()
+		}
 	}
+	return cancelled
 }
 
-func (p *parkedSessions) evictCache(s *pollSession) {
-	if s.request.Group == "" {
-		p.removeSession(s).cancel()
-	} else {
-		p.removeCache(s)
-		s.dropPages()
+func (p *parkedSessions) removeDelay(s *pollSession) {
+	if s.delayedElement != nil {
+		s.evictionTimer.Stop()
+		p.delayed.Remove(s.delayedElement)
+		s.delayedElement = nil
 	}
 }
 
@@ -102,9 +133,7 @@ func (p *parkedSessions) removeCache(s *pollSession) {
 // removeSession returns s.
 func (p *parkedSessions) removeSession(s *pollSession) *pollSession {
 	s.expiry.Stop()
-	if s.evictionTimer != nil {
-		s.evictionTimer.Stop()
-	}
+	p.removeDelay(s)
 	p.removeCache(s)
 	if p.byKey[s.key] = slices.DeleteFunc(p.byKey[s.key], func(other *pollSession) bool { return other == s }); len(p.byKey[s.key]) == 0 {
 		delete(p.byKey, s.key)
@@ -155,7 +184,7 @@ func (p *parkedSessions) takeSession(key pollKey, cursors []string, continuation
 		}
 	}
 	if continued != nil {
-		p.removeSession(continued)
+		p.removeSession(continued).wasContinued = true
 	}
 	for _, s := range superseded {
 		p.removeSession(s)

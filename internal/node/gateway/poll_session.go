@@ -403,11 +403,18 @@ func (s *pollSession) getEvictionDelay() time.Duration {
 	return min(time.Duration(len(s.shards))*evictionDelayPerShard, maxEvictionDelay)
 }
 
-// getParkedBytes bounds what the session holds until its next poll. An eviction frees cacheBytes.
-func (s *pollSession) getParkedBytes() (cacheBytes, membershipBytes int64) {
+// getStateBytes estimates the resident bytes of the session.
+func (s *pollSession) getStateBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	stateBytes := int64(admission.StreamOverheadBytes + len(s.shards)*(rpc.FollowedShardBytes+pollBytesPerShard) + s.request.SizeVT())
+	return int64(admission.StreamOverheadBytes + len(s.shards)*(rpc.FollowedShardBytes+pollBytesPerShard) + s.request.SizeVT())
+}
+
+// getParkedBytes bounds what the session holds until its next poll. An eviction frees cacheBytes.
+func (s *pollSession) getParkedBytes() (cacheBytes, membershipBytes int64) {
+	stateBytes := s.getStateBytes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.request.Group == "" {
 		return stateBytes + int64(s.maxPageBytes), 0
 	}

@@ -41,6 +41,7 @@ func TestGateway(t *testing.T) {
 		"OversizedBodies": testOversizedBodies, "BatchScanAndProof": testBatchScanAndProof, "Diff": testDiff, "Watch": testWatch,
 		"FollowResumesInMidDiff": testFollowResumesInMidDiff, "GRPCRecords": testGRPCRecords, "GRPCStreams": testGRPCStreams,
 		"ScansOfAllShardsAreLimited":      testScansOfAllShardsAreLimited,
+		"ScanFitsBesideFollowers":         testScanFitsBesideFollowers,
 		"MalformedConditionsWriteNothing": testMalformedConditionsWriteNothing,
 		"ReportReplacement":               testReportReplacement,
 		"ConcurrentLongDiffsAreExact":     testConcurrentLongDiffsAreExact, "Ranges": testRanges, "ReadsOfThePast": testReadsOfThePast,
