@@ -16,4 +16,4 @@
 
 ## Limits
 
-The log fails if the cut has live entries that the cache has evicted. A truncation between the check and the write is found by [the next poll](last2-2-older-copy-replaces-the-log.md), within a second.
+The log fails if the cut has live entries that the cache has evicted, or [that a start has replayed](tdisk-2-truncated-log-after-restart.md). A truncation between the check and the write is found by [the next poll](last2-2-older-copy-replaces-the-log.md), within a second.
