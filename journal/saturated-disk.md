@@ -24,6 +24,7 @@ No run had a wrong answer or a failed write.
 
 1. **A saturated disk gets half as many background operations, and one write of the merges.** The signal is the mean time of the node's own write-backs against their shortest, so a distant disk does not count, and the limit ends when the disk has room.
    Flushes that are behind keep all four operations, and merges with a backlog lose their limit, since clients then wait for them too.
+   That signal alone [took a slow disk for a saturated one](bugs/tdisk-1-slow-disk-counts-as-saturated.md), so the log's own syncs must now be delayed too. The results below precede that change.
 2. **The log's scrub reads one file a second**, and a pass ends after as many files as the log had. Its reads fell from 3 GB to about 2.3, over a longer time. **That second is still among the worst**, so the scrub was not its only cause: the first expiry and the log's retirement fall there too.
 3. **An erasure ends in the slot of its merge.** Before, the step that records its end queued again, and found the next merge due.
 4. Four leads from a tester's reading, all of which the code still had. None was timed, and `merge_schedule_test.go` shows each:

@@ -239,7 +239,8 @@ func (n *node) openLog(hadIdentity bool) (err error) {
 	environment := n.config.Environment
 	n.log, err = raftlog.Open(raftlog.Config{
 		FS: n.fs, Directory: n.getPath(logDirectory), Logger: n.logger, IsDiskLow: n.isDiskLow, GetFileSize: environment.GetFileSize,
-		MarkerPath: getMarkerPath(n.config.MarkerDirectory, n.identity, environment.Host.BootID), Host: environment.Host, GetDirectoryID: environment.GetDirectoryID,
+		ObserveSync: n.history.ObserveLogSync,
+		MarkerPath:  getMarkerPath(n.config.MarkerDirectory, n.identity, environment.Host.BootID), Host: environment.Host, GetDirectoryID: environment.GetDirectoryID,
 		AttachmentID: cmp.Or(getAttachmentID(n.getPath(logDirectory)), getAttachmentID(n.config.DataDirectory)), IsSoleCopy: n.agent.GetReplicaCount() == 1,
 	})
 	if errors.Is(err, raftlog.ErrDamaged) {

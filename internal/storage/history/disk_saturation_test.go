@@ -18,6 +18,8 @@ import (
 type delayingFS struct {
 	vfs.FS
 	writeDuration atomic.Int64
+	// onWrite runs at the end of each write-back.
+	onWrite func()
 
 	mutex                       sync.Mutex
 	queuedCount, maxQueuedCount int
@@ -46,6 +48,7 @@ func (f *delayingFile) SyncTo(int64) (bool, error) {
 	f.disk.addQueuedCount(1)
 	defer f.disk.addQueuedCount(-1)
 	time.Sleep(time.Duration(f.disk.writeDuration.Load()))
+	f.disk.onWrite()
 	return true, nil
 }
 
@@ -53,6 +56,16 @@ func TestBackgroundWritesYieldASaturatedDisk(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		disk, data := &delayingFS{FS: vfs.NewMem()}, make([]byte, writeSampleCount*writebackBytes)
 		environment := newTestEnvironment(t, Config{FS: disk}, defaultPolicy)
+		// observeSyncs reports log syncs that overlap no background operation.
+		observeSyncs := func(duration time.Duration) {
+			for range 4 * writeSampleCount {
+				time.Sleep(duration)
+				environment.ObserveLogSync(duration)
+			}
+		}
+		setContendedSync := func(duration time.Duration) { disk.onWrite = func() { environment.ObserveLogSync(duration) } }
+		observeSyncs(9 * time.Millisecond)
+		setContendedSync(24 * time.Millisecond)
 		writeFiles := func(category vfs.DiskWriteCategory) {
 			var writers sync.WaitGroup
 			for index := range 2 * maxWritebackCount {
@@ -89,5 +102,16 @@ func TestBackgroundWritesYieldASaturatedDisk(t *testing.T) {
 		environment.mergeBacklogBytes.Add(-1)
 
 		require.Equal(t, []int{4, 4, 4}, measureQueues(5*time.Millisecond), "the disk has recovered")
+
+		disk.onWrite = func() {}
+		time.Sleep(logIdleTimeout)
+		require.Equal(t, []int{4, 4, 4}, measureQueues(20*time.Millisecond), "the log is idle")
+
+		setContendedSync(9 * time.Millisecond)
+		require.Equal(t, []int{4, 4, 4}, measureQueues(20*time.Millisecond), "the log's syncs are as fast as without background writes")
+
+		observeSyncs(24 * time.Millisecond)
+		setContendedSync(24 * time.Millisecond)
+		require.Equal(t, []int{4, 4, 4}, measureQueues(20*time.Millisecond), "the log's syncs have become slow without background writes too")
 	})
 }

@@ -34,6 +34,7 @@ type diskQueue struct {
 	// minSync is the shortest sync of a file so far, and minWrite the shortest write of writebackBytes.
 	minSync, minWrite    minDuration
 	meanWriteNanoseconds atomic.Int64
+	logDelay             logDelayMeter
 }
 
 // minDuration holds 1 + the nanoseconds of its shortest sample, or 0 before the first.
@@ -53,9 +54,9 @@ func newDiskQueue(areFlushesBehind, areMergesBehind func() bool) *diskQueue {
 	}
 }
 
-// shouldYieldToLog reports whether the disk is saturated and the merges can wait.
+// shouldYieldToLog reports whether the disk is saturated, the log waits behind the queue's operations, and the merges can wait.
 func (q *diskQueue) shouldYieldToLog() bool {
-	return q.meanWriteNanoseconds.Load() > 2*q.minWrite.Load()+int64(maxQueueingDelay) && !q.areMergesBehind()
+	return q.meanWriteNanoseconds.Load() > 2*q.minWrite.Load()+int64(maxQueueingDelay) && q.logDelay.isLogDelayed() && !q.areMergesBehind()
 }
 
 func runInSlots(slots *semaphore.Weighted, weight int64, operation func() error) error {
@@ -68,7 +69,11 @@ func (q *diskQueue) runWeighted(weight int64, operation func() error) error {
 	if q.shouldYieldToLog() && !q.areFlushesBehind() {
 		weight *= 2
 	}
-	return runInSlots(q.slots, weight, operation)
+	return runInSlots(q.slots, weight, func() error {
+		q.logDelay.addOperations(1)
+		defer q.logDelay.addOperations(-1)
+		return operation()
+	})
 }
 
 // runWrite runs a write of writebackBytes.

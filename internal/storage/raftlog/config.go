@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -76,6 +77,8 @@ type Config struct {
 	RetentionBytes int64
 	// IsDiskLow, unless nil, reports whether old files must be released even at the cost of a large rewrite.
 	IsDiskLow func() bool
+	// ObserveSync, unless nil, receives the duration of each frame's write and sync as it ends. It must not block.
+	ObserveSync func(time.Duration)
 
 	// ManualSync starts no goroutines: I/O and callbacks happen only inside Sync,
 	// Write and Close. It makes simulations deterministic. It is off by default

@@ -142,6 +142,9 @@ func (log *Log) writeFrame(frame *pendingFrame, file *logFile, sealed bool) erro
 		return fmt.Errorf("write %d bytes to %s at offset %d: %w", len(frame.buffer), log.getPath(file.number, logSuffix), offset, err)
 	}
 	duration := time.Since(start)
+	if log.config.ObserveSync != nil {
+		log.config.ObserveSync(duration)
+	}
 	if sealed {
 		_ = file.closeAppender() // Everything is synced.
 	}
