@@ -80,6 +80,8 @@ type pushStream struct {
 	// hasUnknownDelay is true from a late first message, which clock takes to be fresh, until the backlog has been read. No message
 	// advances confirmedAt meanwhile.
 	hasUnknownDelay bool
+	// silentTickCount counts the consecutive ticks at which a message was overdue, and the socket had received nothing since the previous tick.
+	silentTickCount int
 	// probe is a request for an empty diff of one of the node's shards, without an ID.
 	probe *rootdiffv1.PageRead
 }
@@ -173,7 +175,7 @@ func (h *pushHub) subscribe(route pushRoute, reader *diffReader, progressInterva
 	}
 	now := time.Now()
 	if len(stream.subscriptions) == 0 {
-		stream.builtAt, stream.receivedAt, stream.confirmedAt = now, now, now
+		stream.builtAt, stream.receivedAt, stream.confirmedAt, stream.silentTickCount = now, now, now, 0
 		h.checkAt.Store(1)
 		stream.probe = &rootdiffv1.PageRead{Shard: reader.shard, From: reader.from.ToProto(), Prefixes: selection.prefixes}
 	}
@@ -388,6 +390,7 @@ func (h *pushHub) deliverMessage(stream *pushStream, encoded []byte) error {
 	}
 	if decoder.Err() == nil {
 		stream.builtAt, stream.receivedAt, stream.confirmedAt, stream.heartbeatInterval = stream.clock.builtAt, now, confirmedAt, heartbeat.Interval
+		stream.silentTickCount = 0
 	}
 	return decoder.Err()
 }
@@ -422,10 +425,21 @@ func (h *pushHub) updateConfirmations(subscriptions map[pushRoute]*pushSubscript
 	}
 }
 
+// countSilentTick updates silentTickCount. The ticks of a process that is short of CPU are all late, but its streams can read between them.
+func (h *pushHub) countSilentTick(stream *pushStream, tickDelay time.Duration, now time.Time) {
+	if now.Sub(stream.receivedAt) <= stream.heartbeatInterval || h.hasUnreadBytes(stream) ||
+		rpc.HasReceivedWithin(h.cluster.client.pool.GetSocket(stream.address), monitorInterval+tickDelay) {
+		stream.silentTickCount = 0
+	} else {
+		stream.silentTickCount++
+	}
+}
+
 // isSilent reports whether a message is overdue because of the node or the network. If this process is the cause, or all nodes have
-// stalled, another node would do no better. A pause of this process does not count, and the other excuses end with the stream's confirmation.
+// stalled, another node would do no better. A pause of this process counts as one tick at most, and the other excuses end with the stream's confirmation.
 func (h *pushHub) isSilent(stream *pushStream, now time.Time) bool {
-	delay := min(now.Sub(stream.receivedAt)-stream.heartbeatInterval, now.Sub(h.resumedAt))
+	runningTime := max(now.Sub(h.resumedAt), time.Duration(stream.silentTickCount)*monitorInterval)
+	delay := min(now.Sub(stream.receivedAt)-stream.heartbeatInterval, runningTime)
 	if delay <= maxHeartbeatDelay || now.Sub(h.stalledAt) <= maxHeartbeatDelay && !isConfirmationExpired(stream.receivedAt, now) {
 		return false
 	}
@@ -488,6 +502,7 @@ func (h *pushHub) handleTick(tickDelay time.Duration) bool {
 			}
 			continue
 		}
+		h.countSilentTick(stream, tickDelay, now)
 		if isSilent := h.isSilent(stream, now); isSilent || h.isLate(stream, now) {
 			kind := wire.PushUnavailable
 			if isSilent {
