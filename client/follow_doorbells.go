@@ -11,6 +11,7 @@ func (f *follower) collectDoorbells() {
 		shard := f.findShard(shardID)
 		wasAwaitingDiff := shard.isAwaitingDiff()
 		f.setLatestRoot(shard, root, depths)
+		shard.limitLagMarks(root.Generation)
 		if shard.hasUnreadChanges() {
 			shard.recordUnreadDoorbell(f.subscription.dirtySince)
 			f.enqueueShard(shard)

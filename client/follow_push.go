@@ -66,9 +66,9 @@ func (f *follower) setPushState(shard *followedShard, next pushState) {
 	if next == pushActive {
 		f.subscription.setMuted(shard.reader.shard, true)
 	} else if shard.pushState == pushActive {
-		// Its next doorbell says whether it has been behind since then.
+		// Its next doorbell or join says whether it has been behind since then. The pushes that the handler has yet to store do not.
 		confirmedAt := f.cluster.pushes.getConfirmedTime(shard.pushSubscription)
-		shard.markBehind(confirmedAt.Sub(processStart))
+		shard.addLagMark(shard.pushedGeneration+1, confirmedAt.Sub(processStart))
 		if !isConfirmationExpired(confirmedAt, time.Now()) {
 			shard.pushesExpireAt = confirmedAt.Sub(processStart) + staleLag
 		}
@@ -268,7 +268,9 @@ func (f *follower) acceptPush(shard *followedShard, push *wire.Push, behindSince
 		if shard.requiredPosition.Compare(push.To.Position) > 0 {
 			shard.requiredPosition = push.To.Position
 		}
-		shard.limitLagMarks(push)
+		// The first push has the changes of all earlier doorbells, and may be much later.
+		shard.limitLagMarks(push.To.Generation)
+		shard.deleteLagMarks(push.FromGeneration)
 	}
 	if shard.pushedGeneration = push.To.Generation; push.To.Generation == push.FromGeneration {
 		shard.isBehind = shard.isBehind && shard.isHandling

@@ -25,10 +25,10 @@ type lagMark struct {
 
 // shardStaleness keeps a shard listed after an outage, until the consumer has the changes made during it.
 type shardStaleness struct {
-	// requiredPosition is that of the newest doorbell at the end of the last outage, and storedPosition
+	// requiredPosition is that of the newest doorbell or push at the end of the last outage, and storedPosition
 	// the target of the last diff that the handler completed.
 	requiredPosition, storedPosition wire.Position
-	// lagMarks covers the doorbells after storedPosition, oldest first.
+	// lagMarks covers the doorbells and the ends of subscriptions after storedPosition, oldest first.
 	lagMarks []lagMark
 	// discardedSince is behindSince of the first push that was discarded during the running handler call, or 0.
 	discardedSince time.Duration
@@ -43,21 +43,24 @@ type stalenessFlags struct {
 
 // recordUnreadDoorbell records that s.latest left its relay at builtAt.
 func (s *followedShard) recordUnreadDoorbell(builtAt time.Duration) {
-	s.markBehind(builtAt)
+	s.addLagMark(s.latest.Generation, builtAt)
+}
+
+func (s *followedShard) addLagMark(generation uint64, since time.Duration) {
+	s.markBehind(since)
 	count := len(s.lagMarks)
-	if count == maxLagMarkCount || count > 0 && builtAt-s.lagMarks[count-1].since < lagMarkInterval {
-		s.lagMarks[count-1].generation = s.latest.Generation
+	if count == maxLagMarkCount || count > 0 && since-s.lagMarks[count-1].since < lagMarkInterval {
+		s.lagMarks[count-1] = lagMark{generation, min(since, s.lagMarks[count-1].since)}
 	} else {
-		s.lagMarks = append(s.lagMarks, lagMark{s.latest.Generation, builtAt})
+		s.lagMarks = append(s.lagMarks, lagMark{generation, since})
 	}
 }
 
-// limitLagMarks makes the marks end with the first push of a join, which has the changes of their doorbells and may be much later.
-func (s *followedShard) limitLagMarks(push *wire.Push) {
+// limitLagMarks makes the marks end with currentGeneration, which a doorbell or the first push of a join has reported.
+func (s *followedShard) limitLagMarks(currentGeneration uint64) {
 	for index := range s.lagMarks {
-		s.lagMarks[index].generation = min(s.lagMarks[index].generation, push.To.Generation)
+		s.lagMarks[index].generation = min(s.lagMarks[index].generation, currentGeneration)
 	}
-	s.deleteLagMarks(push.FromGeneration)
 }
 
 func (s *followedShard) deleteLagMarks(lastGeneration uint64) {
@@ -85,6 +88,20 @@ func (s *followedShard) recordStoredDiff(target wire.Position, startedAt time.Du
 	}
 }
 
+// getNewestPosition includes the pushes that the handler has yet to store. A join mutes the doorbells, so s.latest may precede an outage.
+func (s *followedShard) getNewestPosition() wire.Position {
+	position := s.latest.Position
+	if count := len(s.queuedPushes); count > 0 && !s.needsCurrentRoot { // A rollback may have lost them.
+		position = s.queuedPushes[count-1].To.Position
+	} else if s.pushState == pushActive && s.isHandling {
+		position = s.reader.from.Position
+	}
+	if position.Compare(s.latest.Position) < 0 {
+		return s.latest.Position
+	}
+	return position
+}
+
 // listStaleShards returns the shards whose copy is stale, given the sorted shards that a heartbeat has just
 // listed as unconfirmed. The caller holds the mutex.
 func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) {
@@ -102,7 +119,7 @@ func (f *follower) listStaleShards(unconfirmed []uint32) (staleShards []uint32) 
 			if !shard.wasUnavailable { // Otherwise the next heartbeat sets requiredPosition again.
 				f.refreshLatestRoot(shard, true)
 			}
-			shard.requiredPosition = shard.latest.Position
+			shard.requiredPosition = shard.getNewestPosition()
 		}
 		if shard.wasUnavailable || isLagging && shard.hasBeenCurrent || shard.storedPosition.Compare(shard.requiredPosition) < 0 {
 			staleShards = append(staleShards, shardID)

@@ -57,7 +57,7 @@ type subscription struct {
 	// heldBack holds the shards whose root the hub cached before they were subscribed, or which has waited for longer than
 	// the retention margin. It may be arbitrarily old, so it is not delivered while the shard is stale.
 	heldBack shardSet
-	// lapsed holds the shards that had lost their confirmation when a frame arrived, since the last takeLapsedShards.
+	// lapsed holds the unmuted shards that had lost their confirmation when a frame arrived, since the last takeLapsedShards.
 	lapsed         shardSet
 	startTick      int
 	isHeartbeatDue bool
@@ -190,7 +190,9 @@ func (h *doorbellHub) recordLapsedShards() {
 	copy(h.buffer, h.known)
 	h.buffer.removeAll(confirmed)
 	for _, s := range h.subscriptions {
-		s.lapsed.addAll(h.buffer)
+		for index, word := range h.buffer {
+			s.lapsed[index] |= word &^ s.muted[index]
+		}
 	}
 }
 
