@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,7 @@ func TestSilentPushStreamEndsAlthoughEveryTickIsLate(t *testing.T) {
 			require.False(t, s.hasEnded)
 		}
 		s.runLateTick()
+		synctest.Wait() // gRPC has a data race if the probe starts its call while the idle connection is closed.
 		require.True(t, s.hasEnded)
 		require.Contains(t, s.hub.failedAt, s.stream.nodeID)
 	})
