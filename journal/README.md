@@ -151,7 +151,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [The etcd comparison](etcd-comparison.md): the same load and checks on etcd.
 - [Figures of the first release](first-release-figures.md): runs up to 0.1.0.
 - [Figures of the later releases](second-release-figures.md): runs from 46be621 to 8e7ec58.
-- [Figures of the release after 8e7ec58](third-release-figures.md): the last alternating runs, the baseline and the peers.
+- [Figures of the release after 8e7ec58](third-release-figures.md): alternating runs, the baseline and the peers.
+- [Figures of the release after 1f3fee5a](fourth-release-figures.md): the last alternating runs.
 - [Honest benchmarks](honest-benchmarks.md): sustained runs, spread displays, sinks and Valkey.
 
 ## Tests and reviews
