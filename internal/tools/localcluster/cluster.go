@@ -402,7 +402,7 @@ func (c *Cluster) GetExitCode(index int) int {
 	return c.getProcess(index).command.ProcessState.ExitCode()
 }
 
-// Pause sends SIGSTOP to the node.
+// Pause stops the node with SIGSTOP.
 func (c *Cluster) Pause(index int) error { return c.getProcess(index).Pause() }
 
 // SetSyncDelay makes the syncs of Config.SlowDiskNodes wait for delay each, one after the other on a node.

@@ -104,10 +104,14 @@ func (p *Process) Kill() {
 	}
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP, and on Linux waits until the process has stopped. Its threads run on until one of them takes the signal.
 func (p *Process) Pause() error {
 	p.isPaused.Store(true)
-	return p.command.Process.Signal(syscall.SIGSTOP)
+	if err := p.command.Process.Signal(syscall.SIGSTOP); err != nil {
+		return err
+	}
+	waitUntilStopped(p.command.Process.Pid)
+	return nil
 }
 
 // Resume sends SIGCONT.

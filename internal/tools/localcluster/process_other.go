@@ -17,3 +17,5 @@ func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{S
 func prepareOversubscribedThread() {}
 
 func interceptSyncs(*atomic.Int64) error { return errors.New("delaying syncs needs Linux") }
+
+func waitUntilStopped(int) {}
