@@ -177,3 +177,55 @@ The aged hour had few roots, and only the live writes after it had production's 
 
 The questions: do the fixes of the follower, of `Poll` and of overload keep the bound of one second at full size, with no machine left out? And is it the nodes or the load machines that slow the writes in the storm?
 One machine cannot hold the records, and a smaller cluster has neither 3,000 consumers of all shards nor full links. For the second question, a further machine runs only `experiments/time-breakdown/probe.go`, which writes 100 values a second.
+
+`43050c75` on 120 nodes and 32 load machines, with the sizes, flags and command of the complete run, and `--seed 27011`. **No machine was left out.** One run, of 51 minutes.
+153 million diffs and 23 billion doorbells were checked, with no violation, disconnect or failed write of the benchmark. Eight of the probe's writes failed, all during the load. **The command failed**, for the reasons below.
+
+| | Load 2 billion records | Write an hour, 1.08 billion updates | Catch up on that hour, 834 million keys | 300,000 writes/s to 3,000 consumers, for 10 minutes | The storm, 3.3 billion keys |
+|---|---|---|---|---|---|
+| **Took** | **485 s** | **860 s**, with its pauses | **31.6 s** | **275 µs** of the nodes' CPU per write | **Over 200 s** |
+| The complete run | 333 s | 223 s | 26.5 s | 263 µs | 90 s |
+| **Limit**, counted as above | 56 s | 30 s | 10 s | 14 µs | 39 s |
+| Times the limit | 9 | 29 | 3.2 | 20 | 1.5 for the median machine |
+| Half; 90%; last | 269; 364; 487 s | 518; 813; 858 s | 14; 20; 31 s | Worst shard's apply p99 by load machine: 365; 541; 786 ms | 58; 157 s; one unfinished at 200 |
+| Long tail | 123 s | 45 s in the last quarter | 11 s | 245 ms | Over 43 s |
+| A write: median; slowest 1% | Not timed | Not timed | 27; 291 ms | 23; 182 ms | 26; 696 ms |
+| The probe's write | 12; 722 ms | 7; 389 ms | 20; 110 ms | 18; 77 ms | 19; 93 ms |
+| A commit: median node; slowest node | 37; 494 ms | 40; 261 ms | 5; 29 ms | 4; 18 ms | 4; 33 ms |
+| Computing, in user space | 34% | 10% | 23% | 13% | 20% |
+| In the kernel | 15% | 7% | 27% | 19% | 22% |
+| Of those two, sending through the tunnel | 3% | 1% | 6% | 6% | 6% |
+| Waiting for the disk; the disk was busy | 2%; 15% | 1%; 7% | 2%; 27% | 1%; 13% | 1%; 16% |
+| Waiting for the host's CPU: mean; worst node | 3%; 38% | 4%; 48% | 8%; 60% | 9%; 51% | 5%; 55% |
+| Idle | 45% | 78% | 39% | 59% | 52% |
+| Per node: disk written; read, MB/s | 116; 16 | 39; 21 | 12; 109 | 15; 14 | 13; 42 |
+| A load machine receives, MB/s; is idle | | | 133; 27% | 32; 41% | 108; 29% |
+| Why the last were last | Throttled shards; four nodes had 30–39% of steal time | Waiting for one set of three nodes, of which two were slow | Slower load machines: two of the last three had 34 and 53% of steal time, and the last used the most CPU in every phase | The third worst load machine had 59% of steal time; the two worst were not traced | Four of the last six load machines had 18–48% of steal time. The unfinished one was again the slowest |
+
+| Step, under 300,000 writes/s | Write p99; the probe's | Apply p99: worst class; worst shard | Slowest change | Slowest doorbell | Other results |
+|---|--:|--:|--:|--:|---|
+| Steady, 600 s | 182; 77 ms | 299; 786 ms | 3.3 s | **2,422 ms** | 27 of the 32 load machines had no doorbell over 1 s |
+| A zone of 40 nodes is killed for 10 s | 197; 69 ms | 303; 827 ms | 2.2 s | **1,059 ms** | Longest write gap 575 ms; latest roots 0.38 s after the restart |
+| A node is killed, and all consumers return | 696; 93 ms | | | 4,189 ms | The slowest write took 12.7 s |
+| A node is wiped | 186; 87 ms | 320; 2,081 ms | 2.7 s | **1,078 ms** | The rebuild's time is unknown |
+
+The zone's figures cover 221 s, most of them after its return, so its quantiles are not comparable with the complete run's.
+
+### What it shows
+
+1. **The load machines slow the writes in the storm, and not the nodes.** The probe's p99 rose from 77 to 93 ms, or to 107 in the first 90 s, and its slowest write took 351 ms. The writers that share cores and links with the consumers rose 3.8 times.
+2. **The bound of one second was missed on five load machines.** The probe's slowest write in those ten minutes took 519 ms, while the load's generator itself was up to 2.5 s late. So the late doorbells were probably stalls of those machines; they were not traced.
+3. **Bulk writes now wait for a shard's slow majority, and the hour took four times as long.** 337 of the 412 million refusals in that phase came from two nodes of one set of three, in which two had 25 and 46% of steal time. The median load machine wrote its first quarter in about 30 s, and the last in over 190.
+   The likely cause is the [new limit on the followers' backlog](write-overload.md), since a run with as much steal time had taken 265 s. The older limit for a disk that fills applies to that set too, and the run did not separate the two.
+4. **Refused bulk writes are sent again at full speed**: 473 million in the load, and a node that accepted 19,000 writes a second received 72 MB/s ([bulk-retry-1](bugs/bulk-retry-1-refused-writes-are-resent.md)).
+5. **The slowest node's disk filled** ([full-size-1](bugs/full-size-1-slow-node-fills-its-disk.md)), so from the steady phase on 13 shards had two working replicas.
+
+### Mistakes in the run
+
+- A first attempt gave each load machine a token of its own. The tokens then limited each other's bulk writes, and the load ran at 1.6 million records a second instead of 8 million, on mostly idle load machines. It was stopped after a minute.
+- The script that restarts a killed node could not write its own log on the full disk, and ended. That node stayed down after the zone's loss, so all three fault steps timed out waiting for healthy replicas, and the times to three voters are unknown.
+
+### What stands in the way
+
+- Load machines that lose a third of their CPU cannot take a storm beside their own writes. The nodes were half idle throughout.
+- A bulk load ends at the pace of its slowest set of nodes, and a slow node keeps its replicas. Moving them needs free space, which these disks lack.
