@@ -65,3 +65,16 @@ The run of `01f84f57` with 10,107 consumers looks like [the earlier collapse](ma
 Both compared 11,344 shard copies without a wrong answer. `01f84f57` also missed the bound on the apply p99, and reached `timeout`, but printed its report.
 The rate is three times the 500,000/s that [passed on another host](third-release-figures.md); this host's capacity was not measured. The load's median lag was 647 and 680, so the load was overloaded too, on the nodes' cores.
 [The runs with separate cores](write-overload.md) are the better test.
+
+## After the testers' regressions were fixed
+
+The rule by which background writes [yield to the log](bugs/tdisk-1-slow-disk-counts-as-saturated.md) changed after `43050c75`, so `peak --sustained` ran again on `673d8cb6`, on another machine and without alternation. Erasure was not sampled. No run had a wrong answer, failed write or disconnect.
+
+| Seed | Passed | Write p50; p99 | Apply p99: worst class; shard | Slowest doorbell | µs per write: nodes; load | Host wait |
+|--:|---|--:|--:|--:|--:|--:|
+| 27041 | Yes | 48; 180 | 541; 705 | **1,276** | 52.9; 27.7 | 32 |
+| 27042 | Yes | 45; 182 | 438; 631 | 714 | 49.8; 26.6 | 3 |
+| 27043 | Yes | 43; 150 | 381; 418 | 598 | 49.2; 25.9 | 2 |
+
+One run of `storm --rate 300000 --duration 30s --seed 27044` on `01f84f57`, which has the same nodes and client, had 1 s of host wait. Every copy was exact, and every consumer was current after 11.4 s.
+**It failed: the first doorbells took 3.76 s, against 2.** The write p99 was 114 before the consumers dropped out, 71 while they did, 4,063 across the restart and 311 while they reconnected, on 29 of the 32 cores.
